@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.stagewrite</groupId>
+    <artifactId>stagewrite-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stagewrite-system-tests</artifactId>
+  <description>Tests that run real processes. Not shipped.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
