@@ -1,0 +1,81 @@
+package dev.stagewrite.core;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** JSON encoding of messages and of versioned stored records. */
+public final class Json {
+  /** The version that this release writes into every stored record. */
+  public static final int FORMAT_VERSION = 1;
+
+  /** The shared mapper. It omits null properties and ignores unknown ones. */
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .build();
+
+  private Json() {}
+
+  private record Envelope<T>(int formatVersion, T value) {}
+
+  /** Encodes a value as UTF-8 JSON. */
+  public static byte[] encodeValue(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Decodes UTF-8 JSON; malformed content is invalid input. */
+  public static <T> T decodeValue(byte[] content, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(content, type);
+      if (value == null) {
+        throw new IOException("the document is null");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT, "Malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Encodes a stored record as {@code {"formatVersion": 1, "value": ...}}. */
+  public static byte[] encodeRecord(Object value) {
+    return encodeValue(new Envelope<>(FORMAT_VERSION, value));
+  }
+
+  /** Decodes a stored record. The error for a corrupt or newer record names {@code source}. */
+  public static <T> T decodeRecord(byte[] content, Class<T> type, Object source) {
+    try {
+      JsonNode envelope = MAPPER.readTree(content);
+      JsonNode formatVersion = envelope.required("formatVersion");
+      if (formatVersion.intValue() != FORMAT_VERSION) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE,
+            "Record %s has formatVersion=%s, but this release reads formatVersion=%d",
+            source,
+            formatVersion,
+            FORMAT_VERSION);
+      }
+      if (!envelope.hasNonNull("value")) {
+        throw new IOException("the record has no value");
+      }
+      return MAPPER.treeToValue(envelope.get("value"), type);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Record " + source + " is corrupt: " + e.getMessage(), e);
+    }
+  }
+}

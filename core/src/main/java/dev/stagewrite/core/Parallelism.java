@@ -1,0 +1,93 @@
+package dev.stagewrite.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs independent store requests concurrently, with a bound on each call.
+ *
+ * @param executor must start tasks without waiting for other tasks, or run them in the caller
+ * @param limit the maximum number of concurrent tasks of one call
+ */
+public record Parallelism(Executor executor, int limit) {
+  /** Runs every task in the calling thread, in order. */
+  public static final Parallelism SEQUENTIAL = new Parallelism(Runnable::run, 1);
+
+  /** Returns an instance on a new unbounded pool of daemon threads. */
+  public static Parallelism ofThreads(int limit) {
+    return new Parallelism(
+        Executors.newCachedThreadPool(createThreadFactory("stagewrite-io")), limit);
+  }
+
+  /** Returns a factory of daemon threads named {@code prefix-N}. */
+  public static ThreadFactory createThreadFactory(String prefix) {
+    AtomicInteger threadCount = new AtomicInteger();
+    return task -> {
+      Thread thread = new Thread(task, prefix + "-" + threadCount.incrementAndGet());
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  /** Returns an instance on the same executor with another limit. */
+  public Parallelism withLimit(int newLimit) {
+    return new Parallelism(executor, newLimit);
+  }
+
+  /**
+   * Calls {@code action} for each index below {@code count}. After a failure no further call
+   * starts; the first failure is thrown once the running calls have ended.
+   */
+  public void forEachIndex(int count, IntConsumer action) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+    Runnable loop =
+        () -> {
+          try {
+            for (int index = nextIndex.getAndIncrement();
+                index < count && firstFailure.get() == null;
+                index = nextIndex.getAndIncrement()) {
+              action.accept(index);
+            }
+          } catch (RuntimeException | Error e) {
+            firstFailure.compareAndSet(null, e);
+          }
+        };
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (int taskCount = 1; taskCount < Math.min(limit, count); taskCount++) {
+      tasks.add(CompletableFuture.runAsync(loop, executor));
+    }
+    loop.run();
+    tasks.forEach(CompletableFuture::join);
+    Throwable failure = firstFailure.get();
+    if (failure instanceof Error error) {
+      throw error;
+    }
+    if (failure instanceof RuntimeException exception) {
+      throw exception;
+    }
+  }
+
+  /** Calls {@code action} for each item, as {@link #forEachIndex} does. */
+  public <T> void forEach(List<T> items, Consumer<T> action) {
+    forEachIndex(items.size(), index -> action.accept(items.get(index)));
+  }
+
+  /** Applies {@code function} to each item and returns the results in the order of the items. */
+  public <T, R> List<R> map(List<T> items, Function<T, R> function) {
+    List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
+    forEachIndex(items.size(), index -> results.set(index, function.apply(items.get(index))));
+    return results;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.stagewrite.core.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of one batch. It writes files under keys of its own, then offers them as the
+ * batch's fragment. It deletes nothing, so abandoning it at any point is safe. Files may be written
+ * concurrently.
+ */
+public final class Attempt {
+  private final Job job;
+  private final int batchIndex;
+  private final @Nullable String generation;
+  private final String id;
+  private final AtomicInteger startedFileCount = new AtomicInteger();
+  private final List<StagedFile> files = new CopyOnWriteArrayList<>();
+
+  Attempt(Job job, int batchIndex, @Nullable String generation) {
+    this.job = job;
+    this.batchIndex = batchIndex;
+    this.generation = generation;
+    this.id = job.getTable().getEnvironment().generateUuid();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public int getBatchIndex() {
+    return batchIndex;
+  }
+
+  /** Uploads one Parquet file. After a failure the attempt can no longer be staged. */
+  public StagedFile writeFile(Payload payload, FileMetrics metrics) {
+    Location location =
+        job.getTable()
+            .getLayout()
+            .getDataFile(job.getId(), batchIndex, id, startedFileCount.getAndIncrement());
+    if (metrics.partition().size() != job.getSpec().fields().size()
+        && batchIndex >= job.getPlan().intermediateBatchCount()) {
+      throw StagewriteException.ofInvalidInput(
+          "A file of batch %d has %d partition values; expected %d",
+          batchIndex, metrics.partition().size(), job.getSpec().fields().size());
+    }
+    job.getTable().getStore().putObject(location, payload, WriteCondition.NONE);
+    StagedFile file =
+        new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
+    files.add(file);
+    return file;
+  }
+
+  /** Stages the written files, as {@link #stageFragment(JsonNode)} does. */
+  public Optional<Fragment> stageFragment() {
+    return stageFragment(null);
+  }
+
+  /**
+   * Creates the batch's record unless one exists, and returns the record that won. Returns empty if
+   * the job has ended and its records were deleted. Idempotent.
+   */
+  public Optional<Fragment> stageFragment(@Nullable JsonNode producer) {
+    List<StagedFile> writtenFiles = List.copyOf(files);
+    if (writtenFiles.size() != startedFileCount.get()) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Cannot stage batch %d: %d of its %d files were written",
+          batchIndex,
+          writtenFiles.size(),
+          startedFileCount.get());
+    }
+    Fragment fragment = new Fragment(batchIndex, generation, id, writtenFiles, producer);
+    Location location =
+        job.getTable().getLayout().getFragmentRecord(job.getId(), batchIndex, generation);
+    return job.getTable()
+            .getStore()
+            .putObject(location, Payload.of(Json.encodeRecord(fragment)), WriteCondition.IF_ABSENT)
+            .isPresent()
+        ? Optional.of(fragment)
+        : job.findFragment(batchIndex, generation);
+  }
+}

@@ -1,0 +1,194 @@
+package dev.stagewrite.core.job;
+
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a job, or resumes the one that already has the id. */
+public final class JobOpener {
+  /** The maximum number of batches in one job. */
+  public static final int MAXIMUM_BATCH_COUNT = 10_000_000;
+
+  private static final int CHUNK_SIZE = 1000;
+  private static final int DEFAULT_RANGE_SIZE = 1000;
+  private static final Duration DEFAULT_DEADLINE = Duration.ofDays(7);
+  private final Table table;
+  private final int rangeSize;
+  private final Duration deadline;
+
+  /**
+   * Defines the job from the table's head, which is empty for a new table. Not called when an
+   * existing job is resumed.
+   */
+  @FunctionalInterface
+  public interface Planner {
+    /** Returns the definition of the job. */
+    JobDefinition defineJob(Optional<TableHead> head);
+  }
+
+  /**
+   * The result of opening a job.
+   *
+   * @param job null if the job has ended; {@code state} then holds its outcome
+   */
+  public record OpenedJob(JobState state, @Nullable Job job) {}
+
+  public JobOpener(Table table) {
+    this(table, DEFAULT_RANGE_SIZE, DEFAULT_DEADLINE);
+  }
+
+  /**
+   * Sets the batches for each manifest, and the time after which cleanup may abort an unfinished
+   * job.
+   */
+  public JobOpener(Table table, int rangeSize, Duration deadline) {
+    this.table = table;
+    this.rangeSize = rangeSize;
+    this.deadline = deadline;
+  }
+
+  /** Returns a new job id that sorts by time. */
+  public static String generateJobId() {
+    return DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss-", Locale.ROOT)
+            .withZone(ZoneOffset.UTC)
+            .format(Instant.now())
+        + UUID.randomUUID().toString().substring(24);
+  }
+
+  /**
+   * Opens a job. Idempotent, also between racing processes: all get the same plan.
+   *
+   * @param options what the user asked for; an existing job with other options is invalid input
+   */
+  public OpenedJob openJob(String jobId, Map<String, String> options, Planner planner) {
+    JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+    JobState state = stateMachine.findState().map(JobStateMachine.Observation::state).orElse(null);
+    if (state == null) {
+      Optional<TableHead> head = table.findHead();
+      JobDefinition definition = planner.defineJob(head);
+      String planId = table.getEnvironment().generateUuid();
+      JobPlan plan =
+          writeBatchInputs(
+              jobId,
+              planId,
+              options,
+              definition,
+              head.map(TableHead::getCurrentVersion).orElse(0L));
+      byte[] header = Json.encodeRecord(plan);
+      table.writeFile(
+          Job.getHeaderLocation(table.getLayout().getPlanPrefix(jobId, planId)), header);
+      long nowMillis = table.getEnvironment().clock().millis();
+      JobState initialState =
+          new JobState(
+              JobState.Status.OPEN,
+              1,
+              planId,
+              Digests.computeSha256(header),
+              hashOptions(options),
+              nowMillis,
+              nowMillis + deadline.toMillis(),
+              null,
+              null,
+              null);
+      if (stateMachine.writeState(null, initialState).isPresent()) {
+        return new OpenedJob(initialState, new Job(table, jobId, planId, plan));
+      }
+      state = stateMachine.readState().state();
+    }
+    if (!state.optionsHash().equals(hashOptions(options))) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' already exists with other options%s. Use the same options to resume it, or another job id",
+          jobId,
+          state.hasEnded()
+              ? " and is " + state.status()
+              : ": "
+                  + describeDifferences(
+                      Job.load(table, jobId, state).getPlan().options(), options));
+    }
+    return new OpenedJob(state, state.hasEnded() ? null : Job.load(table, jobId, state));
+  }
+
+  private JobPlan writeBatchInputs(
+      String jobId,
+      String planId,
+      Map<String, String> options,
+      JobDefinition definition,
+      long baseVersion) {
+    List<?> inputs = definition.batchInputs();
+    if (inputs.size() > MAXIMUM_BATCH_COUNT) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has batchCount=%d; the limit is %d", jobId, inputs.size(), MAXIMUM_BATCH_COUNT);
+    }
+    Location prefix = table.getLayout().getPlanPrefix(jobId, planId);
+    Parallelism parallelism = table.getEnvironment().parallelism();
+    parallelism.forEach(
+        List.copyOf(new TreeMap<>(definition.attachments()).entrySet()),
+        entry ->
+            table
+                .getStore()
+                .putObject(
+                    Job.getAttachmentLocation(prefix, entry.getKey()),
+                    entry.getValue(),
+                    WriteCondition.NONE));
+    List<String> chunkHashes =
+        parallelism.map(
+            IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
+            chunkIndex -> {
+              byte[] content =
+                  Json.encodeRecord(
+                      inputs.subList(
+                          chunkIndex * CHUNK_SIZE,
+                          Math.min(inputs.size(), (chunkIndex + 1) * CHUNK_SIZE)));
+              table.writeFile(Job.getChunkLocation(prefix, chunkIndex), content);
+              return Digests.computeSha256(content);
+            });
+    return new JobPlan(
+        new TreeMap<>(options),
+        definition.mode(),
+        definition.definition(),
+        baseVersion,
+        definition.readsTable(),
+        definition.isDeterministic(),
+        inputs.size(),
+        definition.intermediateBatchCount(),
+        rangeSize,
+        CHUNK_SIZE,
+        chunkHashes,
+        definition.producer());
+  }
+
+  private static String hashOptions(Map<String, String> options) {
+    return Digests.computeSha256(Json.encodeValue(new TreeMap<>(options)));
+  }
+
+  private static List<String> describeDifferences(
+      Map<String, String> stored, Map<String, String> supplied) {
+    return Stream.concat(stored.keySet().stream(), supplied.keySet().stream())
+        .distinct()
+        .sorted()
+        .filter(name -> !Objects.equals(stored.get(name), supplied.get(name)))
+        .map(
+            name ->
+                name + " was '" + stored.get(name) + "' and is now '" + supplied.get(name) + "'")
+        .toList();
+  }
+}

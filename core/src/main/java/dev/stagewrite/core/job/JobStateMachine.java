@@ -1,0 +1,102 @@
+package dev.stagewrite.core.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and conditionally writes a job's state, and resolves an intent. Thread-safe. */
+public final class JobStateMachine {
+  private final Table table;
+  private final String jobId;
+  private final Location location;
+
+  /** A state with the ETag on which its successor is conditional. */
+  public record Observation(JobState state, String etag) {}
+
+  /** Refuses an invalid {@code jobId}; sends no request. */
+  public JobStateMachine(Table table, String jobId) {
+    TableLayout.checkJobId(jobId);
+    this.table = table;
+    this.jobId = jobId;
+    this.location = table.getLayout().getJobState(jobId);
+  }
+
+  /** Reads the state, or returns empty if the job was never opened. */
+  public Optional<Observation> findState() {
+    return table
+        .getStore()
+        .getObject(location)
+        .map(
+            object ->
+                new Observation(
+                    Json.decodeRecord(object.content(), JobState.class, location), object.etag()));
+  }
+
+  /** Reads the state of a job that must exist. */
+  public Observation readState() {
+    return findState()
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Table %s has no job '%s'", table.getLocation(), jobId));
+  }
+
+  /**
+   * Replaces {@code previous}, or creates the state if it is null. {@code previous} must have been
+   * read before the evidence for {@code next}. After an empty result the caller reads the state
+   * again, because a resent write may have succeeded.
+   */
+  public Optional<Observation> writeState(@Nullable Observation previous, JobState next) {
+    return table
+        .getStore()
+        .putObject(
+            location,
+            Payload.of(Json.encodeRecord(next)),
+            WriteCondition.ifUnchanged(previous == null ? null : previous.etag()))
+        .map(etag -> new Observation(next, etag));
+  }
+
+  /** Reads the state and resolves any intent, so that the result is not COMMITTING. */
+  public Observation resolveState() {
+    Observation current = readState();
+    while (current.state().status() == JobState.Status.COMMITTING) {
+      PointerUpdate intent = requireNonNull(current.state().intent());
+      // Once this request is answered the pointer has left the base, so no delayed copy of it can
+      // apply.
+      table.applyUpdate(intent);
+      TableHead head = table.loadHead();
+      Optional<Snapshot> snapshot = head.findSnapshotOfJob(jobId);
+      if (snapshot.isPresent()) {
+        current =
+            writeState(current, current.state().toCommitted(CommitResult.of(snapshot.get())))
+                .orElseGet(this::readState);
+      } else if (!head.pointerEtag().equals(intent.baseEtag())) {
+        // Expiry moves a job to COMMITTED before it drops its snapshot, so this write then fails.
+        current = writeState(current, current.state().toOpen()).orElseGet(this::readState);
+      }
+    }
+    return current;
+  }
+
+  /** Aborts the job unless it committed, and returns its final state. */
+  public JobState abortJob(String reason) {
+    while (true) {
+      Observation current = resolveState();
+      if (current.state().hasEnded()) {
+        return current.state();
+      }
+      writeState(current, current.state().toAborted(reason));
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package dev.stagewrite.core.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store on a local file system. A write goes to a temporary file, is fsynced, and is then linked
+ * or renamed to its name. A temporary file that a crash leaves is reported as an incomplete upload.
+ */
+public final class LocalObjectStore implements ObjectStore {
+  private static final String TEMPORARY_PREFIX = ".stagewrite-upload-";
+  private static final String LOCK_NAME = ".stagewrite-lock";
+  // Inode numbers are reused and modification times are coarse, so small objects, which include
+  // every object that the protocol replaces, get an ETag from their content.
+  private static final int CONTENT_ETAG_LIMIT_BYTES = 4096;
+  private static final int READ_BUFFER_BYTES = 256 * 1024;
+  // A file lock belongs to the process, so threads need a lock of their own.
+  private static final Object PROCESS_LOCK = new Object();
+
+  @Override
+  public Optional<StoredObject> getObject(Location location) {
+    Path path = location.toPath();
+    return access(
+        "read",
+        location,
+        () -> {
+          while (Files.isRegularFile(path)) {
+            String fileEtag = getFileEtag(path);
+            byte[] content = Files.readAllBytes(path);
+            if (content.length <= CONTENT_ETAG_LIMIT_BYTES) {
+              return new StoredObject(content, Digests.computeSha256(content));
+            }
+            if (fileEtag.equals(getFileEtag(path))) {
+              return new StoredObject(content, fileEtag);
+            }
+          }
+          throw new NoSuchFileException(path.toString());
+        });
+  }
+
+  @Override
+  public Optional<ObjectInfo> headObject(Location location) {
+    Path path = location.toPath();
+    return Files.isRegularFile(path)
+        ? access("read", location, () -> describeFile(path))
+        : Optional.empty();
+  }
+
+  @Override
+  public void readRange(
+      Location location, @Nullable String etag, long offset, long length, RangeSink sink) {
+    boolean isComplete =
+        access(
+                "read",
+                location,
+                () -> {
+                  try (FileChannel channel = FileChannel.open(location.toPath())) {
+                    ByteBuffer buffer =
+                        ByteBuffer.allocate((int) Math.min(length, READ_BUFFER_BYTES));
+                    for (long position = offset; position < offset + length; ) {
+                      buffer
+                          .clear()
+                          .limit((int) Math.min(buffer.capacity(), offset + length - position));
+                      int count = channel.read(buffer, position);
+                      if (count < 0) {
+                        return false;
+                      }
+                      sink.write(position, buffer.flip());
+                      position += count;
+                    }
+                  }
+                  // Checked after the read, so that a change during the read is detected too.
+                  return etag == null || etag.equals(describeFile(location.toPath()).etag());
+                })
+            .orElse(false);
+    if (!isComplete) {
+      throw StorageErrors.createChangedException(location, etag);
+    }
+  }
+
+  @Override
+  public Optional<String> putObject(Location location, Payload payload, WriteCondition condition) {
+    Path path = location.toPath();
+    Path directory = requireNonNull(path.getParent());
+    Path temporaryPath = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
+    return access(
+            "write",
+            location,
+            () -> {
+              createDirectories(directory);
+              try {
+                try (FileChannel channel =
+                    FileChannel.open(
+                        temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                  for (ByteBuffer buffer : payload.getBuffers()) {
+                    while (buffer.hasRemaining()) {
+                      channel.write(buffer);
+                    }
+                  }
+                  channel.force(true);
+                }
+                String etag = describeFile(temporaryPath).etag();
+                boolean isWritten = publishFile(temporaryPath, path, condition);
+                // Also after a refusal: the caller relies on the winner's object, which may not be
+                // synced yet.
+                syncDirectory(directory);
+                return isWritten ? Optional.of(etag) : Optional.<String>empty();
+              } finally {
+                Files.deleteIfExists(temporaryPath);
+              }
+            })
+        .orElseThrow(
+            () ->
+                StagewriteException.of(
+                    ErrorCode.FAILURE,
+                    "Cannot write %s: the upload was aborted or its directory was removed",
+                    location));
+  }
+
+  private boolean publishFile(Path temporaryPath, Path path, WriteCondition condition)
+      throws IOException {
+    if (condition instanceof WriteCondition.IfAbsent) {
+      try {
+        Files.createLink(path, temporaryPath);
+        return true;
+      } catch (FileAlreadyExistsException e) {
+        return false;
+      }
+    }
+    if (condition instanceof WriteCondition.IfMatch match) {
+      synchronized (PROCESS_LOCK) {
+        try (FileChannel lockChannel =
+            FileChannel.open(
+                path.resolveSibling(LOCK_NAME),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+          lockChannel.lock();
+          return headObject(Location.of(path))
+                  .filter(current -> current.etag().equals(match.etag()))
+                  .isPresent()
+              && publishFile(temporaryPath, path, WriteCondition.NONE);
+        }
+      }
+    }
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    return true;
+  }
+
+  @Override
+  public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    List<Location> prefixes = new ArrayList<>();
+    for (Path path : findPaths(prefix, depth)) {
+      String name = String.valueOf(path.getFileName());
+      if (depth == Depth.CHILDREN && Files.isDirectory(path)) {
+        prefixes.add(Location.of(path));
+      } else if (!name.startsWith(TEMPORARY_PREFIX) && !name.equals(LOCK_NAME)) {
+        headObject(Location.of(path)).ifPresent(objects::add);
+      }
+    }
+    return new ListPage(objects, prefixes, null);
+  }
+
+  @Override
+  public List<DeleteFailure> deleteObjects(List<Location> locations) {
+    List<DeleteFailure> failures = new ArrayList<>();
+    for (Location location : locations) {
+      try {
+        Files.deleteIfExists(location.toPath());
+      } catch (IOException e) {
+        failures.add(new DeleteFailure(location, e.toString()));
+      }
+    }
+    return failures;
+  }
+
+  @Override
+  public List<IncompleteUpload> listIncompleteUploads(Location prefix) {
+    return findPaths(prefix, Depth.DESCENDANTS).stream()
+        .map(Location::of)
+        .filter(location -> location.getName().startsWith(TEMPORARY_PREFIX))
+        .map(location -> new IncompleteUpload(location, location.getName()))
+        .toList();
+  }
+
+  @Override
+  public void abortUpload(IncompleteUpload upload) {
+    access("delete", upload.location(), () -> Files.deleteIfExists(upload.location().toPath()));
+  }
+
+  @Override
+  public Duration getListingStaleness(Location prefix) {
+    return Duration.ZERO;
+  }
+
+  private static List<Path> findPaths(Location prefix, Depth depth) {
+    List<Path> paths = new ArrayList<>();
+    if (Files.isDirectory(prefix.toPath())) {
+      access(
+          "list",
+          prefix,
+          () ->
+              Files.walkFileTree(
+                  prefix.toPath(),
+                  Set.of(FileVisitOption.FOLLOW_LINKS),
+                  depth == Depth.CHILDREN ? 1 : Integer.MAX_VALUE,
+                  new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+                      paths.add(path);
+                      return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path path, IOException failure)
+                        throws IOException {
+                      return failure instanceof NoSuchFileException
+                          ? FileVisitResult.CONTINUE
+                          : super.visitFileFailed(path, failure);
+                    }
+                  }));
+    }
+    Collections.sort(paths);
+    return paths;
+  }
+
+  private static ObjectInfo describeFile(Path path) throws IOException {
+    long sizeBytes = Files.size(path);
+    return new ObjectInfo(
+        Location.of(path),
+        sizeBytes,
+        sizeBytes <= CONTENT_ETAG_LIMIT_BYTES
+            ? Digests.computeSha256(Files.readAllBytes(path))
+            : getFileEtag(path));
+  }
+
+  private static String getFileEtag(Path path) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(path, "unix:size,lastModifiedTime,ino");
+    return attributes.get("size")
+        + "-"
+        + attributes.get("lastModifiedTime")
+        + "-"
+        + attributes.get("ino");
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private interface FileOperation<T> {
+    T run() throws IOException;
+  }
+
+  /** Runs a file operation; returns empty if a file does not exist. */
+  private static <T> Optional<T> access(
+      String verb, Location location, FileOperation<T> operation) {
+    try {
+      return Optional.of(operation.run());
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Cannot " + verb + " " + location + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.stagewrite.core.storage;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.stagewrite.core.StagewriteException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The address of an object or a prefix: {@code s3://bucket/key} or {@code file:///path}. As in
+ * Iceberg metadata, the text is not percent-encoded.
+ */
+public record Location(@JsonValue String uri) implements Comparable<Location> {
+  private static final String S3_SCHEME = "s3://";
+  private static final String FILE_SCHEME = "file://";
+  private static final Pattern S3_PATTERN =
+      Pattern.compile("s3[an]?://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9](?:/.*?)?)/*", Pattern.DOTALL);
+  private static final Pattern SCHEME_PATTERN =
+      Pattern.compile("[A-Za-z][A-Za-z0-9+.-]+:/.*", Pattern.DOTALL);
+
+  /** Wraps an already normalized URI. Use {@link #parse} for any other text. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public Location {
+    if (!uri.startsWith(S3_SCHEME) && !uri.startsWith(FILE_SCHEME + "/")) {
+      throw StagewriteException.ofInvalidInput(
+          "Location '%s' must start with s3:// or file:///", uri);
+    }
+  }
+
+  /** Parses {@code s3://bucket/prefix}, a {@code file:} URI or a local path. */
+  public static Location parse(String text) {
+    Matcher s3Matcher = S3_PATTERN.matcher(text);
+    if (s3Matcher.matches()) {
+      return new Location(S3_SCHEME + s3Matcher.group(1));
+    }
+    String path = text.replaceFirst("^file:(//)?(?=/)", "");
+    if (path.isBlank()
+        || path.indexOf('\0') >= 0
+        || SCHEME_PATTERN.matcher(path).matches()
+        || (text.startsWith(FILE_SCHEME) && !text.startsWith(FILE_SCHEME + "/"))) {
+      throw StagewriteException.ofInvalidInput(
+          "Location '%s' is not s3://bucket/prefix with a valid bucket name, a file:/// URI or a local path",
+          text);
+    }
+    return of(Path.of(path));
+  }
+
+  /** Returns the location of a local path. */
+  public static Location of(Path path) {
+    return new Location(FILE_SCHEME + path.toAbsolutePath().normalize());
+  }
+
+  /** Returns the location of a key in a bucket. */
+  public static Location of(String bucket, String key) {
+    return new Location(S3_SCHEME + bucket + "/" + key);
+  }
+
+  /** Appends {@code /relativePath}. */
+  public Location resolve(String relativePath) {
+    return new Location(uri + "/" + relativePath);
+  }
+
+  /** Returns the path of {@code descendant} below this location, or empty if it is elsewhere. */
+  public Optional<String> relativize(Location descendant) {
+    return descendant.uri.startsWith(uri + "/")
+        ? Optional.of(descendant.uri.substring(uri.length() + 1))
+        : Optional.empty();
+  }
+
+  public boolean isLocal() {
+    return uri.startsWith(FILE_SCHEME);
+  }
+
+  /** Returns the path of a local location. */
+  public Path toPath() {
+    return Path.of(uri.substring(FILE_SCHEME.length()));
+  }
+
+  /** Returns the bucket of an S3 location. */
+  public String getBucket() {
+    int end = uri.indexOf('/', S3_SCHEME.length());
+    return uri.substring(S3_SCHEME.length(), end < 0 ? uri.length() : end);
+  }
+
+  /** Returns the key of an S3 location; it is empty for a bucket. */
+  public String getKey() {
+    int end = uri.indexOf('/', S3_SCHEME.length());
+    return end < 0 ? "" : uri.substring(end + 1);
+  }
+
+  /** Returns the text after the last slash. */
+  public String getName() {
+    return uri.substring(uri.lastIndexOf('/') + 1);
+  }
+
+  @Override
+  public int compareTo(Location other) {
+    return uri.compareTo(other.uri);
+  }
+
+  @Override
+  public String toString() {
+    return uri;
+  }
+}

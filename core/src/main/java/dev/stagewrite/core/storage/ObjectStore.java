@@ -1,0 +1,104 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Object storage with conditional writes. Implementations are thread-safe.
+ *
+ * <p>Reads and writes of one object are linearizable; listings may be stale. A method that throws
+ * {@link ErrorCode#STORE_UNAVAILABLE} may have taken effect, or may still take effect later.
+ */
+public interface ObjectStore {
+  /** How far below a prefix a listing reaches. */
+  enum Depth {
+    CHILDREN,
+    DESCENDANTS
+  }
+
+  /** An upload that was started and neither completed nor aborted. */
+  record IncompleteUpload(Location location, String uploadId) {}
+
+  /** One key that a bulk delete did not remove. */
+  record DeleteFailure(Location location, String reason) {}
+
+  /** The maximum number of locations in one {@link #deleteObjects} call. */
+  int MAXIMUM_DELETE_COUNT = 1000;
+
+  /** Reads a whole object, or returns empty if it does not exist. */
+  Optional<StoredObject> getObject(Location location);
+
+  /** Returns an object's size and ETag, or empty if it does not exist. */
+  Optional<ObjectInfo> headObject(Location location);
+
+  /**
+   * Delivers exactly {@code length} bytes from {@code offset}. Throws {@link
+   * ErrorCode#OBJECT_CHANGED} if the object is missing, is too short, or has an ETag other than a
+   * non-null {@code etag}.
+   */
+  void readRange(
+      Location location, @Nullable String etag, long offset, long length, RangeSink sink);
+
+  /**
+   * Writes an object atomically and durably, and returns its ETag. Returns empty if the condition
+   * failed, which after a resend can be caused by this very write: callers read back.
+   */
+  Optional<String> putObject(Location location, Payload payload, WriteCondition condition);
+
+  /**
+   * Returns one page of the objects below {@code prefix + "/"}. The first page has a null token.
+   */
+  ListPage listPage(Location prefix, Depth depth, @Nullable String token);
+
+  /**
+   * Deletes objects of one bucket and returns the keys that failed. A missing object counts as
+   * deleted.
+   */
+  List<DeleteFailure> deleteObjects(List<Location> locations);
+
+  /** Returns all incomplete uploads below {@code prefix + "/"}. */
+  List<IncompleteUpload> listIncompleteUploads(Location prefix);
+
+  /** Discards an incomplete upload, if it still exists. */
+  void abortUpload(IncompleteUpload upload);
+
+  /** Returns the time after which a listing of {@code prefix} is certain to reflect a write. */
+  Duration getListingStaleness(Location prefix);
+
+  /** Passes every page of a listing to {@code consumer}. */
+  default void forEachPage(Location prefix, Depth depth, Consumer<ListPage> consumer) {
+    String token = null;
+    do {
+      ListPage page = listPage(prefix, depth, token);
+      consumer.accept(page);
+      token = page.nextToken();
+    } while (token != null);
+  }
+
+  /** Reads a whole object that must exist; otherwise throws {@link ErrorCode#OBJECT_CHANGED}. */
+  default byte[] readObject(Location location) {
+    return getObject(location)
+        .orElseThrow(
+            () ->
+                StagewriteException.of(
+                    ErrorCode.OBJECT_CHANGED, "Object %s does not exist", location))
+        .content();
+  }
+
+  /** Reads a range into an array, as {@link #readRange} does. */
+  default byte[] readBytes(Location location, @Nullable String etag, long offset, int length) {
+    byte[] content = new byte[length];
+    readRange(
+        location,
+        etag,
+        offset,
+        length,
+        (position, data) -> data.get(content, (int) (position - offset), data.remaining()));
+    return content;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.stagewrite.core.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The immutable content of a write. It can be read any number of times, so a write can be resent.
+ */
+public final class Payload {
+  private final List<ByteBuffer> buffers;
+  private final long sizeBytes;
+  private final int crc32c;
+
+  private Payload(List<ByteBuffer> buffers) {
+    this.buffers = List.copyOf(buffers);
+    this.sizeBytes = buffers.stream().mapToLong(ByteBuffer::remaining).sum();
+    CRC32C checksum = new CRC32C();
+    buffers.forEach(buffer -> checksum.update(buffer.duplicate()));
+    this.crc32c = (int) checksum.getValue();
+  }
+
+  /** Wraps an array, which the caller must not modify afterwards. */
+  public static Payload of(byte[] content) {
+    return of(List.of(ByteBuffer.wrap(content)));
+  }
+
+  /** Wraps the remaining bytes of heap, direct or mapped buffers, without copying them. */
+  public static Payload of(List<ByteBuffer> buffers) {
+    return new Payload(buffers);
+  }
+
+  /** Maps a local file, which must not change while the payload is in use. */
+  public static Payload ofFile(Path path) {
+    long maximumMappingBytes = 1 << 30;
+    try (FileChannel channel = FileChannel.open(path)) {
+      List<ByteBuffer> buffers = new ArrayList<>();
+      for (long offset = 0; offset < channel.size(); offset += maximumMappingBytes) {
+        buffers.add(
+            channel.map(
+                FileChannel.MapMode.READ_ONLY,
+                offset,
+                Math.min(maximumMappingBytes, channel.size() - offset)));
+      }
+      return new Payload(buffers);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + path, e);
+    }
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public int getCrc32c() {
+    return crc32c;
+  }
+
+  /** Returns new views of the content, in order. */
+  public List<ByteBuffer> getBuffers() {
+    return buffers.stream().map(ByteBuffer::duplicate).toList();
+  }
+
+  /** Returns a new stream over the content. */
+  public InputStream openStream() {
+    return new org.apache.avro.util.ByteBufferInputStream(getBuffers());
+  }
+}

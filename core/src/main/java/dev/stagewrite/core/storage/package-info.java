@@ -1,0 +1,5 @@
+/** The object store interface, its implementations, and retries. */
+@NullMarked
+package dev.stagewrite.core.storage;
+
+import org.jspecify.annotations.NullMarked;

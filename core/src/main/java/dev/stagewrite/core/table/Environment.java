@@ -1,0 +1,48 @@
+package dev.stagewrite.core.table;
+
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.ObjectStores;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.Map;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that the protocol takes from its surroundings, so that a simulation can replace it.
+ * Safety depends on neither the clock nor the sleeper.
+ *
+ * @param random must be thread-safe, and must not repeat in another process
+ */
+public record Environment(
+    ObjectStore store,
+    Clock clock,
+    Sleeper sleeper,
+    RandomGenerator random,
+    Parallelism parallelism) {
+  private static final int REQUEST_CONCURRENCY = 64;
+
+  /** Returns the production environment for the store that the environment variables describe. */
+  public static Environment fromVariables(Map<String, String> variables) {
+    return of(ObjectStores.fromVariables(variables));
+  }
+
+  /** Returns the production environment for {@code store}. */
+  public static Environment of(ObjectStore store) {
+    return new Environment(
+        store,
+        Clock.systemUTC(),
+        Sleeper.SYSTEM,
+        new SecureRandom(),
+        Parallelism.ofThreads(REQUEST_CONCURRENCY));
+  }
+
+  /** Returns a new random UUID in text form. */
+  public String generateUuid() {
+    return new UUID(
+            (random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE)
+        .toString();
+  }
+}

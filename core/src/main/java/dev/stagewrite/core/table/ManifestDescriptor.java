@@ -1,0 +1,81 @@
+package dev.stagewrite.core.table;
+
+import dev.stagewrite.core.storage.Location;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.iceberg.ManifestFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a manifest list.
+ *
+ * @param snapshotId the snapshot that added the manifest; meaningless before {@link
+ *     #assignSnapshot}
+ */
+public record ManifestDescriptor(
+    Location location,
+    long sizeBytes,
+    int specId,
+    long sequenceNumber,
+    long minimumSequenceNumber,
+    long snapshotId,
+    int addedFileCount,
+    int existingFileCount,
+    int deletedFileCount,
+    long addedRowCount,
+    long existingRowCount,
+    long deletedRowCount,
+    List<FieldSummary> partitions) {
+  private static final long UNASSIGNED = -1;
+
+  /** The range of one partition field in a manifest. */
+  public record FieldSummary(
+      boolean containsNull,
+      @Nullable Boolean containsNan,
+      @Nullable ByteBuffer lowerBound,
+      @Nullable ByteBuffer upperBound) {}
+
+  /** Describes a data manifest that Iceberg wrote or read. */
+  public static ManifestDescriptor of(ManifestFile file) {
+    return new ManifestDescriptor(
+        Location.parse(file.path()),
+        file.length(),
+        file.partitionSpecId(),
+        file.sequenceNumber(),
+        file.minSequenceNumber(),
+        file.snapshotId() == null ? UNASSIGNED : file.snapshotId(),
+        file.addedFilesCount(),
+        file.existingFilesCount(),
+        file.deletedFilesCount(),
+        file.addedRowsCount(),
+        file.existingRowsCount(),
+        file.deletedRowsCount(),
+        file.partitions().stream()
+            .map(
+                field ->
+                    new FieldSummary(
+                        field.containsNull(),
+                        field.containsNaN(),
+                        field.lowerBound(),
+                        field.upperBound()))
+            .toList());
+  }
+
+  /** Returns this new manifest as part of a snapshot. Its added entries inherit both values. */
+  public ManifestDescriptor assignSnapshot(long newSnapshotId, long newSequenceNumber) {
+    return new ManifestDescriptor(
+        location,
+        sizeBytes,
+        specId,
+        newSequenceNumber,
+        minimumSequenceNumber == UNASSIGNED ? newSequenceNumber : minimumSequenceNumber,
+        newSnapshotId,
+        addedFileCount,
+        existingFileCount,
+        deletedFileCount,
+        addedRowCount,
+        existingRowCount,
+        deletedRowCount,
+        partitions);
+  }
+}

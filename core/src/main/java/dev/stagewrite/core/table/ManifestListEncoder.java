@@ -1,0 +1,98 @@
+package dev.stagewrite.core.table;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a format version 2 manifest list. Iceberg's own writer for it is not public. */
+public final class ManifestListEncoder {
+  private static final Schema SCHEMA =
+      new Schema(
+          ManifestFile.PATH,
+          ManifestFile.LENGTH,
+          ManifestFile.SPEC_ID,
+          ManifestFile.MANIFEST_CONTENT.asRequired(),
+          ManifestFile.SEQUENCE_NUMBER.asRequired(),
+          ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
+          ManifestFile.SNAPSHOT_ID.asRequired(),
+          ManifestFile.ADDED_FILES_COUNT.asRequired(),
+          ManifestFile.EXISTING_FILES_COUNT.asRequired(),
+          ManifestFile.DELETED_FILES_COUNT.asRequired(),
+          ManifestFile.ADDED_ROWS_COUNT.asRequired(),
+          ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
+          ManifestFile.DELETED_ROWS_COUNT.asRequired(),
+          ManifestFile.PARTITION_SUMMARIES);
+  private static final int DATA_CONTENT = 0;
+
+  private ManifestListEncoder() {}
+
+  /** Returns the content of a snapshot's manifest list. */
+  public static byte[] encodeManifestList(
+      long snapshotId,
+      @Nullable Long parentId,
+      long sequenceNumber,
+      List<ManifestDescriptor> manifests) {
+    InMemoryOutputFile file = new InMemoryOutputFile("manifest-list");
+    try (FileAppender<StructLike> appender =
+        InternalData.write(FileFormat.AVRO, file)
+            .schema(SCHEMA)
+            .named("manifest_file")
+            .meta("snapshot-id", String.valueOf(snapshotId))
+            .meta("parent-snapshot-id", String.valueOf(parentId))
+            .meta("sequence-number", String.valueOf(sequenceNumber))
+            .meta("format-version", "2")
+            .build()) {
+      for (ManifestDescriptor manifest : manifests) {
+        List<StructLike> partitions =
+            manifest.partitions().stream()
+                .map(
+                    field ->
+                        createRecord(
+                            ManifestFile.PARTITION_SUMMARY_TYPE,
+                            field.containsNull(),
+                            field.containsNan(),
+                            field.lowerBound(),
+                            field.upperBound()))
+                .toList();
+        appender.add(
+            createRecord(
+                SCHEMA.asStruct(),
+                manifest.location().uri(),
+                manifest.sizeBytes(),
+                manifest.specId(),
+                DATA_CONTENT,
+                manifest.sequenceNumber(),
+                manifest.minimumSequenceNumber(),
+                manifest.snapshotId(),
+                manifest.addedFileCount(),
+                manifest.existingFileCount(),
+                manifest.deletedFileCount(),
+                manifest.addedRowCount(),
+                manifest.existingRowCount(),
+                manifest.deletedRowCount(),
+                partitions));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return file.toByteArray();
+  }
+
+  private static StructLike createRecord(Types.StructType type, @Nullable Object... values) {
+    GenericRecord record = GenericRecord.create(type);
+    for (int index = 0; index < values.length; index++) {
+      record.set(index, values[index]);
+    }
+    return record;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.stagewrite.core.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.Location;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the next metadata file from its base.
+ *
+ * <p>It edits the JSON form, because Iceberg's builder reads the system clock, which may have moved
+ * backwards, and renumbers the spec ids that staged manifests already contain. Iceberg's parser
+ * validates the result.
+ */
+public final class MetadataEditor {
+  private static final int METADATA_LOG_LIMIT = 100;
+  private final ObjectNode root;
+  private final long timestampMillis;
+
+  /** Starts from {@code base}, or from an empty table if it is null. */
+  public MetadataEditor(Table table, @Nullable TableHead base) {
+    long nowMillis = table.getEnvironment().clock().millis();
+    if (base == null) {
+      timestampMillis = nowMillis;
+      root =
+          Json.MAPPER
+              .createObjectNode()
+              .put("format-version", 2)
+              .put("table-uuid", table.getEnvironment().generateUuid())
+              .put("location", table.getLocation().uri())
+              .put("last-sequence-number", 0)
+              .put("last-column-id", 0)
+              .put("last-partition-id", 999)
+              .put("default-sort-order-id", 0);
+      root.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
+      root.putObject("properties").put("gc.enabled", "false");
+    } else {
+      timestampMillis = Math.max(nowMillis, base.metadata().lastUpdatedMillis() + 1);
+      root = parseObject(TableMetadataParser.toJson(base.metadata()));
+      ArrayNode log = root.withArrayProperty("metadata-log");
+      log.addObject()
+          .put("timestamp-ms", base.metadata().lastUpdatedMillis())
+          .put("metadata-file", base.metadata().metadataFileLocation());
+      while (log.size() > METADATA_LOG_LIMIT) {
+        log.remove(0);
+      }
+    }
+    root.put("last-updated-ms", timestampMillis);
+  }
+
+  /** Returns the sequence number that the next snapshot gets. */
+  public long getNextSequenceNumber() {
+    return root.get("last-sequence-number").longValue() + 1;
+  }
+
+  /** Makes {@code schema} current, reusing the id of an equal schema. */
+  public void setSchema(Schema schema) {
+    ArrayNode schemas = root.withArrayProperty("schemas");
+    int nextId = 0;
+    for (JsonNode node : schemas) {
+      Schema existing = SchemaParser.fromJson(node);
+      if (existing.sameSchema(schema)) {
+        root.put("current-schema-id", existing.schemaId());
+        return;
+      }
+      nextId = Math.max(nextId, existing.schemaId() + 1);
+    }
+    schemas.add(parseObject(SchemaParser.toJson(schema)).put("schema-id", nextId));
+    root.put("current-schema-id", nextId);
+    raiseNumber("last-column-id", schema.highestFieldId());
+  }
+
+  /**
+   * Makes {@code spec} the default under its own id, which must be unused or name an equal spec.
+   */
+  public void setSpec(PartitionSpec spec) {
+    ArrayNode specs = root.withArrayProperty("partition-specs");
+    if (specs.valueStream().noneMatch(node -> node.get("spec-id").intValue() == spec.specId())) {
+      specs.add(parseObject(PartitionSpecParser.toJson(spec)));
+    }
+    root.put("default-spec-id", spec.specId());
+    spec.fields().forEach(field -> raiseNumber("last-partition-id", field.fieldId()));
+  }
+
+  /** Adds a snapshot with the next sequence number and the current schema, and makes it current. */
+  public void addSnapshot(
+      long snapshotId,
+      @Nullable Long parentId,
+      Location manifestList,
+      Map<String, String> summary) {
+    long sequenceNumber = getNextSequenceNumber();
+    ObjectNode snapshot =
+        root.withArrayProperty("snapshots")
+            .addObject()
+            .put("sequence-number", sequenceNumber)
+            .put("snapshot-id", snapshotId)
+            .put("timestamp-ms", timestampMillis)
+            .put("manifest-list", manifestList.uri())
+            .put("schema-id", root.get("current-schema-id").intValue());
+    if (parentId != null) {
+      snapshot.put("parent-snapshot-id", parentId);
+    }
+    summary.forEach(snapshot.putObject("summary")::put);
+    root.put("last-sequence-number", sequenceNumber);
+    setCurrentSnapshot(snapshotId);
+  }
+
+  /** Makes a retained snapshot the one that readers see. */
+  public void setCurrentSnapshot(long snapshotId) {
+    root.put("current-snapshot-id", snapshotId);
+    root.withObjectProperty("refs")
+        .putObject("main")
+        .put("snapshot-id", snapshotId)
+        .put("type", "branch");
+    root.withArrayProperty("snapshot-log")
+        .addObject()
+        .put("timestamp-ms", timestampMillis)
+        .put("snapshot-id", snapshotId);
+  }
+
+  /** Returns the content of the metadata file at {@code location}, after validating it. */
+  public byte[] encodeMetadata(Location location) {
+    byte[] content = Json.encodeValue(root);
+    Table.parseMetadata(location, content);
+    return content;
+  }
+
+  private void raiseNumber(String name, int minimum) {
+    root.put(name, Math.max(root.get(name).intValue(), minimum));
+  }
+
+  private static ObjectNode parseObject(String json) {
+    return Json.decodeValue(json.getBytes(UTF_8), ObjectNode.class);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.stagewrite.core.table;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+
+/** Lets Iceberg read metadata, one request for each whole file. It refuses to write or delete. */
+public final class StoreFileIo implements FileIO {
+  private static final long serialVersionUID = 1L;
+  private final transient ObjectStore store;
+
+  public StoreFileIo(ObjectStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public InputFile newInputFile(String path) {
+    return new InMemoryInputFile(path, store.readObject(Location.parse(path)));
+  }
+
+  @Override
+  public OutputFile newOutputFile(String path) {
+    throw new UnsupportedOperationException("Read-only FileIO cannot write " + path);
+  }
+
+  @Override
+  public void deleteFile(String path) {
+    throw new UnsupportedOperationException("Read-only FileIO cannot delete " + path);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.stagewrite.core.table;
+
+import dev.stagewrite.core.StagewriteException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version pointer and the metadata that it named when it was read.
+ *
+ * @param pointerValue such as {@code 00007-<uuid>}
+ */
+public record TableHead(String pointerValue, String pointerEtag, TableMetadata metadata) {
+  /** The snapshot summary property that names the job. */
+  public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
+
+  private static final Pattern POINTER_PATTERN = Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}");
+
+  /** Returns the number of a pointer value, or empty if the text is not a pointer value. */
+  public static OptionalLong parseNumber(String pointerValue) {
+    Matcher matcher = POINTER_PATTERN.matcher(pointerValue);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
+
+  /** Returns the number of the metadata file, which every pointer update increments. */
+  public long getNumber() {
+    return parseNumber(pointerValue).orElseThrow();
+  }
+
+  /** Returns the version that readers see. */
+  public long getCurrentVersion() {
+    return metadata.currentSnapshot().sequenceNumber();
+  }
+
+  /**
+   * Returns the retained snapshot that a job published, whether or not it is an ancestor of the
+   * current one.
+   */
+  public Optional<Snapshot> findSnapshotOfJob(String jobId) {
+    return metadata.snapshots().stream()
+        .filter(snapshot -> jobId.equals(snapshot.summary().get(JOB_ID_PROPERTY)))
+        .findAny();
+  }
+
+  /**
+   * Returns the snapshot of a retained version, or the current snapshot if {@code version} is null.
+   */
+  public Snapshot getSnapshot(@Nullable Long version) {
+    long sequenceNumber = version == null ? getCurrentVersion() : version;
+    return metadata.snapshots().stream()
+        .filter(snapshot -> snapshot.sequenceNumber() == sequenceNumber)
+        .findAny()
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Table %s has no version %d; it expired or never existed. The current version is %d",
+                    metadata.location(), sequenceNumber, getCurrentVersion()));
+  }
+}
