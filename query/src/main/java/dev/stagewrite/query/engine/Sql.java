@@ -1,0 +1,24 @@
+package dev.stagewrite.query.engine;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Quotes text for DuckDB SQL. */
+public final class Sql {
+  private Sql() {}
+
+  /** Returns {@code name} as a quoted identifier. */
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns {@code text} as a string literal. */
+  public static String quoteLiteral(Object text) {
+    return "'" + text.toString().replace("'", "''") + "'";
+  }
+
+  /** Returns a list literal of strings. */
+  public static String quoteList(List<?> items) {
+    return items.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", ", "[", "]"));
+  }
+}

@@ -1,0 +1,5 @@
+/** Turns a query's result into Iceberg data files. */
+@NullMarked
+package dev.stagewrite.query.output;
+
+import org.jspecify.annotations.NullMarked;
