@@ -1,0 +1,104 @@
+package dev.stagewrite.store.backend;
+
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.streams.WriteStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable, linearizable map from keys to streamed values with attributes. Buckets, objects,
+ * uploads and parts are all keys of it. No method blocks; each is called on a Vert.x context, and
+ * completes its future on that context. A failure is a {@link StoreException} where the cause is
+ * known.
+ */
+public interface KeyValueStore extends AutoCloseable {
+  /**
+   * One version of a key.
+   *
+   * @param attributes opaque to the store
+   * @param locator the value or its address; opaque to callers, and empty in a listing
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(
+      String key,
+      long sizeBytes,
+      String etag,
+      long modifiedAtMillis,
+      Map<String, String> attributes,
+      byte[] locator) {}
+
+  /** The precondition of a write: absence, a given ETag, or neither. */
+  record Condition(boolean requiresAbsence, @Nullable String requiredEtag) {
+    /** Always writes. */
+    public static final Condition NONE = new Condition(false, null);
+
+    /**
+     * Returns the outcome of a write to a key with {@code currentEtag}, which is null if the key is
+     * absent.
+     */
+    public Outcome evaluate(@Nullable String currentEtag) {
+      if (currentEtag == null) {
+        return requiredEtag == null ? Outcome.WRITTEN : Outcome.KEY_MISSING;
+      }
+      return requiresAbsence || (requiredEtag != null && !requiredEtag.equals(currentEtag))
+          ? Outcome.CONDITION_FAILED
+          : Outcome.WRITTEN;
+    }
+  }
+
+  /** The result of a conditional write. */
+  enum Outcome {
+    WRITTEN,
+    CONDITION_FAILED,
+    KEY_MISSING
+  }
+
+  /**
+   * Receives one value. The caller ends with exactly one of {@link #commitValue} and {@link
+   * #discardValue}.
+   */
+  interface ValueWriter {
+    /**
+     * Appends bytes and takes ownership of the buffer. The caller bounds the bytes whose futures
+     * have not completed.
+     */
+    Future<Void> appendData(Buffer data);
+
+    /**
+     * Makes the value visible if the condition holds, and completes once that is durable. Earlier
+     * appends may still be pending.
+     */
+    Future<Outcome> commitValue(String etag, Map<String, String> attributes, Condition condition);
+
+    /** Releases what was appended. */
+    void discardValue();
+  }
+
+  /** Reads a key's current entry. */
+  Future<Optional<Entry>> getEntry(String key);
+
+  /** Starts writing a value of exactly {@code sizeBytes}. */
+  ValueWriter startWrite(String key, long sizeBytes);
+
+  /** Deletes keys; a missing key counts as deleted. */
+  Future<Void> deleteKeys(List<String> keys);
+
+  /**
+   * Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, in UTF-8
+   * byte order. Fewer means the end.
+   */
+  Future<List<Entry>> listEntries(String prefix, String startAfter, int limit);
+
+  /**
+   * Writes a range of a value to {@code output} and ends it. An {@link HttpServerResponse}, whose
+   * headers the caller has set, may be written without copying.
+   */
+  Future<Void> sendValue(Entry entry, long offset, long length, WriteStream<Buffer> output);
+
+  @Override
+  void close();
+}
