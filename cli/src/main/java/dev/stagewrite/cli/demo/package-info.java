@@ -1,0 +1,5 @@
+/** The demo and its workload. */
+@NullMarked
+package dev.stagewrite.cli.demo;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,37 @@
+package dev.stagewrite.cli.local;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process of a local cluster, as {@code cluster.json} records it.
+ *
+ * @param role store, coordinator or worker
+ * @param pid 0 before the first start
+ * @param arguments the command line after {@code stagewrite}
+ */
+public record Node(
+    String role,
+    String name,
+    long pid,
+    @Nullable String endpoint,
+    String dataDirectory,
+    List<String> arguments) {
+  /**
+   * Returns the node's process if it is running. An unrelated process that reuses the pid does not
+   * count.
+   */
+  public Optional<ProcessHandle> findProcess() {
+    return ProcessHandle.of(pid)
+        .filter(process -> process.info().commandLine().orElse("").contains(getProcessMarker()));
+  }
+
+  String getProcessMarker() {
+    return "-Dstagewrite.node=" + dataDirectory + "/";
+  }
+
+  Node withPid(long newPid) {
+    return new Node(role, name, newPid, endpoint, dataDirectory, arguments);
+  }
+}
