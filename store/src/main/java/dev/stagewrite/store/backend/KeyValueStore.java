@@ -78,6 +78,27 @@ public interface KeyValueStore extends AutoCloseable {
     void discardValue();
   }
 
+  /**
+   * This node's view of the store.
+   *
+   * @param ready whether this node has caught up and every group has a reachable leader
+   * @param groups the groups of which this node holds a replica
+   * @param missingBodyCount bodies that this node should hold and has yet to copy
+   */
+  record Health(boolean ready, int nodeIndex, List<GroupHealth> groups, long missingBodyCount) {}
+
+  /**
+   * The state of one replica.
+   *
+   * @param role LEADER, FOLLOWER, CANDIDATE or RECOVERING
+   * @param backlogEntryCount on a leader, the log entries that the slowest replica lacks; otherwise
+   *     the committed entries that this replica has yet to apply
+   */
+  record GroupHealth(int groupIndex, String role, long backlogEntryCount) {}
+
+  /** Returns this node's state at once; may be called on any thread. */
+  Health getHealth();
+
   /** Reads a key's current entry. */
   Future<Optional<Entry>> getEntry(String key);
 

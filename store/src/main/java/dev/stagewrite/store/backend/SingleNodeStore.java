@@ -45,6 +45,11 @@ public final class SingleNodeStore implements KeyValueStore {
   }
 
   @Override
+  public Health getHealth() {
+    return new Health(true, 0, List.of(), 0);
+  }
+
+  @Override
   public Future<Optional<Entry>> getEntry(String key) {
     return vertx.executeBlocking(() -> Optional.ofNullable(readEntry(key)), false);
   }
