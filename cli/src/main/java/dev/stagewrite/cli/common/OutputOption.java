@@ -1,10 +1,14 @@
 package dev.stagewrite.cli.common;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import picocli.CommandLine.Option;
 
-/** Prints a command's result as text or as one JSON document. */
+/**
+ * Prints a command's result as text or as one JSON document. Both forms come from the same value.
+ */
 public final class OutputOption {
   private enum Format {
     TEXT,
@@ -14,18 +18,16 @@ public final class OutputOption {
   @Option(names = "--output", paramLabel = "FORMAT", description = "text (default) or json.")
   private Format format = Format.TEXT;
 
-  /**
-   * Prints {@code result}. The text form has one line for each property, and a table for a list of
-   * objects.
-   */
+  public boolean isJson() {
+    return format == Format.JSON;
+  }
+
+  /** Prints {@code result}, which must serialize to a JSON object, on standard output. */
   public void printResult(Object result) {
     JsonNode document = Json.MAPPER.valueToTree(result);
-    if (format == Format.JSON) {
-      System.out.println(document);
-    } else {
-      document.forEachEntry(
-          (name, value) ->
-              System.out.println(name + ": " + (value.isValueNode() ? value.asText() : value)));
-    }
+    // UTF-8 whatever the locale is, because the JSON form is read by programs.
+    System.out.writeBytes(
+        (isJson() ? document + "\n" : TextRenderer.renderDocument(document)).getBytes(UTF_8));
+    System.out.flush();
   }
 }
