@@ -52,8 +52,9 @@ public final class QueryOptions {
   @Option(
       names = "--batch-size",
       paramLabel = "SIZE",
-      description = "Input bytes for each batch (default 160MB); 0 means one batch for each file.")
-  private String batchSize = "160MB";
+      description =
+          "Input bytes for each batch (default: automatic); 0 means one batch for each file.")
+  private @Nullable String batchSize;
 
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
@@ -80,13 +81,12 @@ public final class QueryOptions {
           .computeIfAbsent(input.substring(0, separator), name -> new ArrayList<>())
           .add(Location.parse(input.substring(separator + 1)));
     }
-    return new QueryRequest(
-        jobId,
-        table.getLocation(),
-        sql != null ? sql : Files.readString(requireNonNull(sqlFile)),
-        locations,
-        writeMode,
-        List.of(),
-        Units.parseSize(batchSize));
+    return QueryRequest.of(
+            jobId,
+            table.getLocation(),
+            sql != null ? sql : Files.readString(requireNonNull(sqlFile)),
+            locations)
+        .withMode(writeMode)
+        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
   }
 }

@@ -36,8 +36,21 @@ public final class BatchRunner implements AutoCloseable {
    * @return the record that won; empty if the job has ended
    */
   public Optional<Fragment> runBatch(int batchIndex, Runnable beforeStaging) {
+    try (Batch batch = createBatch(batchIndex)) {
+      batch.fetchInput();
+      batch.computeResult();
+      return batch.stageResult(beforeStaging);
+    }
+  }
+
+  /** Starts a new attempt, whose phases the caller runs. */
+  public Batch createBatch(int batchIndex) {
+    return new Batch(this, job.startAttempt(batchIndex));
+  }
+
+  synchronized void computeResult(Attempt attempt) {
+    int batchIndex = attempt.getBatchIndex();
     BatchInput input = job.readBatchInput(batchIndex, BatchInput.class);
-    Attempt attempt = job.startAttempt(batchIndex);
     Path inputDirectory = engine.getDirectory().resolve("batch");
     try {
       for (int index = 0; !hasLoadedSmallInputs && index < plan.smallInputs().size(); index++) {
@@ -54,8 +67,6 @@ public final class BatchRunner implements AutoCloseable {
     } finally {
       Engine.deleteRecursively(inputDirectory);
     }
-    beforeStaging.run();
-    return attempt.stageFragment();
   }
 
   private void loadInput(PinnedInput input, Path directory) {

@@ -10,6 +10,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.QueryAnalyzer;
+import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputResolver;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Pins a query's inputs, classifies it and splits it into batches. */
@@ -26,8 +28,23 @@ public final class QueryPlanner {
   private static final long GLOBAL_INPUT_LIMIT_BYTES = 8_000_000_000L;
   private final Environment environment;
 
+  private final int slotCount;
+
+  /** Plans for as many slots as this machine has processors. */
   public QueryPlanner(Environment environment) {
+    this(environment, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Plans for {@code slotCount} slots, which only affects the automatic batch size. */
+  public QueryPlanner(Environment environment, int slotCount) {
     this.environment = environment;
+    this.slotCount = Math.max(1, slotCount);
+  }
+
+  /** Plans a request and describes the plan. Writes nothing. */
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return QueryExplanation.of(
+        defineJob(request, Table.at(environment, request.table()).findHead()));
   }
 
   /** Opens the request's job, or resumes it. */
@@ -61,10 +78,15 @@ public final class QueryPlanner {
       QueryPlan plan =
           new QueryPlan(
               sql,
-              isGlobal ? "global" : "row-local",
+              new Session(request.timeZone(), environment.clock().millis()),
+              isGlobal ? QueryClass.GLOBAL : QueryClass.ROW_LOCAL,
+              String.valueOf(analysis.globalOperator()),
+              null,
               splitInput.withFiles(List.of()),
               inputs.stream().filter(input -> !input.name().equals(splitInput.name())).toList(),
-              analysis.columnsRead());
+              analysis.columnsRead(),
+              request.targetFileSizeBytes(),
+              request.checks());
       boolean readsTable =
           request.inputs().values().stream()
               .anyMatch(locations -> locations.contains(request.table()));
@@ -76,7 +98,13 @@ public final class QueryPlanner {
           true,
           0,
           Json.MAPPER.valueToTree(plan),
-          groupFiles(splitInput.files(), isGlobal ? Long.MAX_VALUE : request.batchSizeBytes()),
+          groupFiles(
+              splitInput.files(),
+              isGlobal
+                  ? Long.MAX_VALUE
+                  : Objects.requireNonNullElse(
+                      request.batchSizeBytes(),
+                      Math.min(160_000_000, splitInput.sumSizeBytes() / slotCount))),
           Map.of());
     }
   }

@@ -1,0 +1,44 @@
+package dev.stagewrite.query.plan;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.engine.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan as {@code --dry-run} shows it.
+ *
+ * @param reason why the query has its class
+ * @param key the column that a key-local query is divided by
+ * @param batchCount all batches, map batches included
+ * @param mapBatchCount the batches that feed the exchange; 0 without an exchange
+ * @param schema the output columns, with their Iceberg types
+ */
+public record QueryExplanation(
+    QueryClass queryClass,
+    String reason,
+    @Nullable String key,
+    String splitInput,
+    int batchCount,
+    int mapBatchCount,
+    List<Column> schema,
+    Map<String, Set<String>> columnsRead) {
+  static QueryExplanation of(JobDefinition definition) {
+    QueryPlan plan = Json.MAPPER.convertValue(definition.producer(), QueryPlan.class);
+    return new QueryExplanation(
+        plan.queryClass(),
+        plan.reason(),
+        plan.key(),
+        plan.splitInput().name(),
+        definition.batchInputs().size(),
+        definition.intermediateBatchCount(),
+        definition.definition().parseSpec().schema().columns().stream()
+            .map(field -> new Column(field.name(), field.type().toString()))
+            .toList(),
+        plan.columnsRead());
+  }
+}
