@@ -1,6 +1,6 @@
 package dev.stagewrite.cli.job;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
@@ -10,18 +10,29 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that describe a query job. */
 public final class QueryOptions {
+  private static final long SQL_LIMIT_BYTES = 1_000_000;
+  // A comma inside parentheses, as in bucket(16, id), or inside double quotes separates no fields.
+  private static final Pattern PARTITION_FIELD =
+      Pattern.compile("(?:\"[^\"]*\"|\\((?:\"[^\"]*\"|[^)])*+\\)|[^,])++");
+
   @Mixin private TableOption table;
 
   @Option(names = "--sql", paramLabel = "TEXT", description = "One SELECT statement.")
@@ -37,39 +48,65 @@ public final class QueryOptions {
       names = "--input",
       arity = "1..*",
       paramLabel = "NAME=LOCATION",
-      description = "An Iceberg table, a Parquet file or a prefix. Repeat a name to list several.")
+      description =
+          "An Iceberg table, a Parquet file or prefix, or a small CSV file. Repeat a name to list several files.")
   private List<String> inputs = new ArrayList<>();
 
-  @Option(names = "--mode", description = "overwrite (default), append or overwrite-partitions.")
+  @Option(
+      names = "--mode",
+      paramLabel = "MODE",
+      description = "overwrite (default), append or overwrite-partitions.")
   private String mode = "overwrite";
+
+  @Option(
+      names = "--partition-by",
+      paramLabel = "FIELDS",
+      description =
+          "Comma-separated: COLUMN, year|month|day|hour(COLUMN), bucket(N, COLUMN), truncate(W, COLUMN).")
+  private List<String> partitionBy = new ArrayList<>();
 
   @Option(
       names = "--job-id",
       paramLabel = "ID",
-      description = "Names one logical write for ever. Required for append.")
+      description =
+          "Names one logical write for ever; running it again resumes it. Required for append.")
   private @Nullable String jobId;
 
   @Option(
       names = "--batch-size",
       paramLabel = "SIZE",
       description =
-          "Input bytes for each batch (default: automatic); 0 means one batch for each file.")
+          "Input bytes for each batch, such as 160MB; 0 means one batch for each file. Default: chosen from the input size.")
   private @Nullable String batchSize;
+
+  @Option(
+      names = "--target-file-size",
+      paramLabel = "SIZE",
+      description = "The size at which a batch starts another data file.")
+  private @Nullable String targetFileSize;
+
+  @Option(
+      names = "--split-input",
+      paramLabel = "NAME",
+      description = "The input to divide into batches (default: the largest).")
+  private @Nullable String splitInput;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The time zone of the SQL session (default UTC).")
+  private String timeZone = QueryRequest.DEFAULT_TIME_ZONE;
+
+  @Option(
+      names = "--check",
+      paramLabel = "SQL",
+      description =
+          "A query over the staged result. The commit is refused if it returns a row. Repeatable.")
+  private List<String> checks = new ArrayList<>();
 
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
-    WriteMode writeMode = WriteMode.parse(mode);
-    if ((sql == null) == (sqlFile == null)) {
-      throw StagewriteException.ofInvalidInput("Pass exactly one of --sql and --sql-file");
-    }
-    if (jobId == null) {
-      if (writeMode == WriteMode.APPEND) {
-        throw StagewriteException.ofInvalidInput(
-            "--mode append requires --job-id, so that a retry cannot double the rows");
-      }
-      jobId = JobOpener.generateJobId();
-      System.err.println("job id: " + jobId);
-    }
+    String sqlText = readSql();
     Map<String, List<Location>> locations = new LinkedHashMap<>();
     for (String input : inputs) {
       int separator = input.indexOf('=');
@@ -81,12 +118,75 @@ public final class QueryOptions {
           .computeIfAbsent(input.substring(0, separator), name -> new ArrayList<>())
           .add(Location.parse(input.substring(separator + 1)));
     }
-    return QueryRequest.of(
-            jobId,
-            table.getLocation(),
-            sql != null ? sql : Files.readString(requireNonNull(sqlFile)),
-            locations)
-        .withMode(writeMode)
-        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
+    return QueryRequest.of(resolveJobId(), table.getLocation(), sqlText, locations)
+        .withMode(getMode())
+        .withPartitionBy(getPartitionFields())
+        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
+        .withSplitInput(splitInput)
+        .withTimeZone(timeZone)
+        .withChecks(checks)
+        .withTargetFileSizeBytes(
+            targetFileSize == null
+                ? QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES
+                : Units.parseSize(targetFileSize));
+  }
+
+  TableOption getTable() {
+    return table;
+  }
+
+  WriteMode getMode() {
+    return WriteMode.parse(mode);
+  }
+
+  List<String> getPartitionFields() {
+    return partitionBy.stream()
+        .flatMap(text -> PARTITION_FIELD.matcher(text).results())
+        .map(match -> match.group().strip())
+        .toList();
+  }
+
+  /** Returns whether any option that only a query job understands was given. */
+  boolean hasQueryOptions() {
+    return Stream.of(sql, sqlFile, batchSize, targetFileSize, splitInput).anyMatch(Objects::nonNull)
+        || !inputs.isEmpty()
+        || !checks.isEmpty()
+        || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);
+  }
+
+  /** Returns the job id, generating and printing one if the mode allows that. */
+  String resolveJobId() {
+    if (jobId == null) {
+      if (getMode() == WriteMode.APPEND) {
+        throw StagewriteException.ofInvalidInput(
+            "--mode append requires --job-id, so that a retry cannot double the rows");
+      }
+      jobId = JobOpener.generateJobId();
+      System.err.println("job id: " + jobId);
+    }
+    return jobId;
+  }
+
+  private String readSql() throws IOException {
+    if (sql != null && sqlFile == null) {
+      return sql;
+    }
+    if (sql != null || sqlFile == null) {
+      throw StagewriteException.ofInvalidInput("Pass exactly one of --sql and --sql-file");
+    }
+    if (!Files.isReadable(sqlFile) || Files.isDirectory(sqlFile)) {
+      throw StagewriteException.ofInvalidInput("--sql-file %s is not a readable file", sqlFile);
+    }
+    try (InputStream stream = Files.newInputStream(sqlFile)) {
+      byte[] content = stream.readNBytes((int) SQL_LIMIT_BYTES + 1);
+      if (content.length > SQL_LIMIT_BYTES) {
+        throw StagewriteException.ofInvalidInput(
+            "--sql-file %s exceeds the limit of %d bytes", sqlFile, SQL_LIMIT_BYTES);
+      }
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
+    } catch (CharacterCodingException e) {
+      throw StagewriteException.ofInvalidInput(
+          "--sql-file %s is not UTF-8 text; save it as UTF-8", sqlFile);
+    }
   }
 }
