@@ -1,219 +1,152 @@
 package dev.stagewrite.store.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.io.IOException;
 import dev.stagewrite.store.backend.KeyValueStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.stagewrite.store.backend.StoreException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
-import io.vertx.core.http.HttpMethod;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.util.Base64;
-import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
-/** Routes authenticated S3 requests to the key-value store. */
+/** Authenticates, routes and answers S3 requests. Each event loop has its own instance. */
 public final class S3Handler implements Handler<HttpServerRequest> {
-  private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
-  private static final Pattern DELETED_KEY = Pattern.compile("<Key>([^<&]*)</Key>");
-  private static final int PAGE_SIZE = 1000;
-  private static final long PENDING_LIMIT_BYTES = 4 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(S3Handler.class);
+  private static final long CLOSE_DELAY_MILLIS = 1000;
   private final KeyValueStore store;
-  private final String accessKey;
-  private final String secretKey;
+  private final FaultInjector faults;
+  private final SignatureVerifier verifier;
+  private final RequestMetrics metrics;
+  private final Buckets buckets;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+  private final Uploads uploads;
+  private long dateSecond;
+  private String date = "";
 
+  /** Creates a handler with one key pair and no administration paths. */
   public S3Handler(KeyValueStore store, String accessKey, String secretKey) {
+    this(store, new S3ServerOptions("", 0, new S3ServerOptions.KeyPair(accessKey, secretKey), null, null, null), new FaultInjector(store), new SimpleMeterRegistry());
+  }
+
+  S3Handler(KeyValueStore store, S3ServerOptions options, FaultInjector faults, MeterRegistry registry) {
     this.store = store;
-    this.accessKey = accessKey;
-    this.secretKey = secretKey;
+    this.faults = faults;
+    verifier = new SignatureVerifier(options);
+    metrics = new RequestMetrics(registry);
+    buckets = new Buckets(store);
+    reader = new ObjectReader(store, buckets);
+    writer = new ObjectWriter(store, buckets, faults);
+    uploads = new Uploads(store);
   }
 
-  @Override
-  public void handle(HttpServerRequest request) {
-    Future<Void> result;
+  @Override public void handle(HttpServerRequest http) {
+    long startNanos = System.nanoTime();
+    http.response().headersEndHandler(unused -> http.response().putHeader("Date", formatCurrentDate()));
+    Operation operation = null;
+    Future<Long> sentBytes;
     try {
-      SignatureVerifier.verifyRequest(request, accessKey, secretKey);
-      result = routeRequest(request);
-    } catch (GeneralSecurityException | RuntimeException e) {
-      result = Future.failedFuture(e);
+      S3Request request = new S3Request(http);
+      Signature signature = verifier.verifyRequest(request);
+      request.validateNames();
+      operation = Operation.of(request);
+      sentBytes = serveRequest(request, operation, signature);
+    } catch (RuntimeException e) {
+      sentBytes = Future.failedFuture(e);
     }
-    result.onFailure(
-        cause -> {
-          StoreException error =
-              cause instanceof StoreException known
-                  ? known
-                  : new StoreException(500, "InternalError", "The request failed");
-          request.response().headers().clear();
-          request
-              .response()
-              .setStatusCode(error.getStatus())
-              .end(
-                  "<Error><Code>"
-                      + error.getCode()
-                      + "</Code><Message>"
-                      + error.getMessage()
-                      + "</Message></Error>");
-        });
-  }
-
-  private Future<Void> routeRequest(HttpServerRequest request) {
-    String key = URLDecoder.decode(request.path().substring(1).replace("+", "%2B"), UTF_8);
-    HttpMethod method = request.method();
-    if (key.contains("/")) {
-      if (method.equals(HttpMethod.PUT)) {
-        return putObject(request, key);
+    Operation routed = operation;
+    sentBytes.onComplete(result -> {
+      int status = result.succeeded() ? http.response().getStatusCode() : sendError(http, result.cause());
+      metrics.recordRequest(routed, status, System.nanoTime() - startNanos, http.bytesRead(), result.succeeded() ? result.result() : 0);
+      if (!http.isEnded()) {
+        // Discards the rest of the body, so that a client that is still sending reads the response.
+        http.handler(null).resume();
       }
-      if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
-        return store.getEntry(key).compose(entry -> getObject(request, entry));
+    });
+  }
+
+  private Future<Long> serveRequest(S3Request request, Operation operation, Signature signature) {
+    if (operation.isWrite()) {
+      if (!signature.isWriter()) { throw S3Error.ACCESS_DENIED.createException("The access key may only read"); }
+      request.getHttp().pause();
+    }
+    Future<Void> admission = faults.admitRequest(request, operation);
+    if (operation == Operation.GET_OBJECT || operation == Operation.HEAD_OBJECT) {
+      return admission.compose(unused -> reader.sendObject(request));
+    }
+    if (operation != Operation.LIST_BUCKETS && operation != Operation.CREATE_BUCKET) {
+      admission = admission.compose(unused -> buckets.requireBucket(request.getBucket()));
+    }
+    return admission.compose(unused -> runOperation(request, operation, signature)).compose(response ->
+        operation.isWrite() && faults.drawLostResponse() ? request.getHttp().connection().close().map(0L)
+            : sendResponse(request.getResponse(), response).map((long) response.body().length()));
+  }
+
+  private Future<Response> runOperation(S3Request request, Operation operation, Signature signature) {
+    return switch (operation) {
+      case LIST_BUCKETS -> buckets.listBuckets(request.getParameter("prefix"));
+      case CREATE_BUCKET -> buckets.createBucket(request.getBucket());
+      case DELETE_BUCKET -> buckets.deleteBucket(request.getBucket());
+      case HEAD_BUCKET -> {
+        request.getResponse().putHeader("x-amz-bucket-region", "us-east-1")
+            .putHeader("x-stagewrite-listing-staleness-ms", Integer.toString(faults.getSettings().listingStalenessMillis()));
+        yield Future.succeededFuture(Response.ofStatus(200));
       }
-    } else if (method.equals(HttpMethod.HEAD)) {
-      return request.response().putHeader("x-stagewrite-listing-staleness-ms", "0").end();
-    } else if (method.equals(HttpMethod.GET)
-        && request.params().contains("list-type")
-        && !request.params().contains("delimiter")) {
-      return listObjects(request, key + "/");
-    } else if (method.equals(HttpMethod.POST) && request.params().contains("delete")) {
-      return request
-          .body()
-          .compose(
-              body ->
-                  store.deleteKeys(
-                      DELETED_KEY
-                          .matcher(body.toString())
-                          .results()
-                          .map(match -> key + "/" + match.group(1))
-                          .toList()))
-          .compose(unused -> request.response().end("<DeleteResult/>"));
-    }
-    throw new StoreException(501, "NotImplemented", "The operation is not implemented");
+      case GET_BUCKET_LOCATION -> Future.succeededFuture(Response.of(new XmlWriter("LocationConstraint")));
+      case LIST_OBJECTS -> new ObjectListing(request, faults).listPage();
+      case PUT_OBJECT -> writer.putObject(request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums());
+      case DELETE_OBJECT -> writer.deleteObject(request);
+      case DELETE_OBJECTS -> new RequestBody(request, signature, Limits.DOCUMENT_BYTES).enableChecksums().readContent().compose(content -> writer.deleteObjects(request, content));
+      case LIST_UPLOADS -> uploads.listUploads(request);
+      case CREATE_UPLOAD -> uploads.createUpload(request);
+      case UPLOAD_PART -> uploads.uploadPart(request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums(), writer);
+      case LIST_PARTS -> uploads.listParts(request);
+      case ABORT_UPLOAD -> uploads.abortUpload(request);
+      // Its checksum headers describe the object, not the document.
+      case COMPLETE_UPLOAD -> new RequestBody(request, signature, Limits.DOCUMENT_BYTES).readContent()
+          .compose(content -> new UploadCompletion(store, uploads, request, content).completeUpload());
+      case GET_OBJECT, HEAD_OBJECT -> throw new IllegalArgumentException("ObjectReader streams the response of " + operation);
+    };
   }
 
-  private Future<Void> putObject(HttpServerRequest request, String key) {
-    if (request.headers().contains("x-amz-decoded-content-length")) {
-      throw new StoreException(501, "NotImplemented", "aws-chunked bodies are not implemented");
-    }
-    KeyValueStore.ValueWriter writer =
-        store.startWrite(key, Long.parseLong(request.getHeader("Content-Length")));
-    CRC32C checksum = new CRC32C();
-    AtomicLong pendingBytes = new AtomicLong();
-    request.handler(
-        data -> {
-          checksum.update(data.getBytes());
-          int length = data.length();
-          if (pendingBytes.addAndGet(length) > PENDING_LIMIT_BYTES) {
-            request.pause();
-          }
-          writer
-              .appendData(data)
-              .onComplete(
-                  unused -> {
-                    if (pendingBytes.addAndGet(-length) == 0 && !request.isEnded()) {
-                      request.resume();
-                    }
-                  });
-        });
-    String etag = "\"" + UUID.randomUUID() + "\"";
-    return request
-        .end()
-        .map(
-            unused -> {
-              String expected = request.getHeader("x-amz-checksum-crc32c");
-              if (expected != null
-                  && ByteBuffer.wrap(Base64.getDecoder().decode(expected)).getInt()
-                      != (int) checksum.getValue()) {
-                throw new StoreException(400, "BadDigest", "The CRC32C does not match");
-              }
-              return true;
-            })
-        .onFailure(cause -> writer.discardValue())
-        .compose(
-            unused ->
-                writer.commitValue(
-                    etag,
-                    Map.of(),
-                    new KeyValueStore.Condition(
-                        request.headers().contains("If-None-Match"),
-                        request.getHeader("If-Match"))))
-        .compose(
-            outcome ->
-                switch (outcome) {
-                  case WRITTEN -> request.response().putHeader("ETag", etag).end();
-                  case CONDITION_FAILED ->
-                      throw new StoreException(412, "PreconditionFailed", "A precondition failed");
-                  case KEY_MISSING ->
-                      throw new StoreException(404, "NoSuchKey", "The key does not exist");
-                });
+  private static Future<Void> sendResponse(HttpServerResponse http, Response response) {
+    http.setStatusCode(response.status());
+    return response.body().length() == 0 ? http.end() : http.putHeader("Content-Type", "application/xml").end(response.body());
   }
 
-  private Future<Void> getObject(HttpServerRequest request, Optional<KeyValueStore.Entry> found) {
-    KeyValueStore.Entry entry =
-        found.orElseThrow(() -> new StoreException(404, "NoSuchKey", "The key does not exist"));
-    if (request.headers().contains("If-Match")
-        && !entry.etag().equals(request.getHeader("If-Match"))) {
-      throw new StoreException(412, "PreconditionFailed", "A precondition failed");
+  /** Sends the error document, or closes the connection if it is too late for one; returns the status. */
+  private static int sendError(HttpServerRequest http, Throwable cause) {
+    HttpServerResponse response = http.response();
+    StoreException error = cause instanceof StoreException known ? known : S3Error.INTERNAL_ERROR.createException("The request failed; the node's log has the cause");
+    if (!(cause instanceof StoreException) && !response.closed() && !(cause instanceof IOException && response.headWritten())) {
+      LOGGER.warn("{} {} failed: {}", http.method(), http.path(), cause.toString());
     }
-    HttpServerResponse response = request.response().putHeader("ETag", entry.etag());
-    long offset = 0;
-    long end = entry.sizeBytes();
-    Matcher range = RANGE.matcher(String.valueOf(request.getHeader("Range")));
-    if (range.matches()) {
-      offset = Long.parseLong(range.group(1));
-      end = Math.min(end, Long.parseLong(range.group(2)) + 1);
-      if (offset >= end) {
-        throw new StoreException(416, "InvalidRange", "The range is not satisfiable");
-      }
-      response
-          .setStatusCode(206)
-          .putHeader(
-              "Content-Range", "bytes " + offset + "-" + (end - 1) + "/" + entry.sizeBytes());
+    if (response.headWritten() || response.closed()) {
+      http.connection().close();
+      return error.getStatus();
     }
-    response.putHeader("Content-Length", String.valueOf(end - offset));
-    return request.method().equals(HttpMethod.HEAD)
-        ? response.end()
-        : store.sendValue(entry, offset, end - offset, response);
+    response.headers().clear();
+    if (S3Error.ENTITY_TOO_LARGE.matches(error) && !http.isEnded()) {
+      response.putHeader("Connection", "close");
+      Vertx.currentContext().owner().setTimer(CLOSE_DELAY_MILLIS, unused -> http.connection().close());
+    }
+    Buffer document = new XmlWriter("Error").addElement("Code", error.getCode()).addElement("Message", String.valueOf(error.getMessage())).finishDocument();
+    sendResponse(response, new Response(error.getStatus(), document));
+    return error.getStatus();
   }
 
-  private Future<Void> listObjects(HttpServerRequest request, String bucketPrefix) {
-    return store
-        .listEntries(
-            bucketPrefix + request.getParam("prefix", ""),
-            URLDecoder.decode(request.getParam("continuation-token", ""), UTF_8),
-            PAGE_SIZE)
-        .compose(
-            entries -> {
-              StringBuilder xml =
-                  new StringBuilder(
-                      "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>"
-                          + (entries.size() == PAGE_SIZE)
-                          + "</IsTruncated>");
-              if (entries.size() == PAGE_SIZE) {
-                xml.append(
-                    "<NextContinuationToken>"
-                        + URLEncoder.encode(entries.get(PAGE_SIZE - 1).key(), UTF_8)
-                        + "</NextContinuationToken>");
-              }
-              entries.forEach(
-                  entry ->
-                      xml.append(
-                          "<Contents><Key>"
-                              + URLEncoder.encode(
-                                  entry.key().substring(bucketPrefix.length()), UTF_8)
-                              + "</Key><Size>"
-                              + entry.sizeBytes()
-                              + "</Size><ETag>"
-                              + entry.etag()
-                              + "</ETag></Contents>"));
-              return request.response().end(xml + "</ListBucketResult>");
-            });
+  /** Clients correct their clock skew from this header. */
+  private String formatCurrentDate() {
+    long nowMillis = System.currentTimeMillis();
+    if (nowMillis / 1000 != dateSecond) {
+      dateSecond = nowMillis / 1000;
+      date = Conditions.formatHttpDate(nowMillis);
+    }
+    return date;
   }
 }

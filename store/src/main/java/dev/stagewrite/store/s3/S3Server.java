@@ -1,0 +1,64 @@
+package dev.stagewrite.store.s3;
+
+import java.time.Duration;
+import dev.stagewrite.store.backend.KeyValueStore;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.function.Supplier;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+
+/** Serves the S3 API and the {@code /_admin} paths on one port, until Vert.x is closed. */
+public final class S3Server {
+  private static final int MAXIMUM_EVENT_LOOP_COUNT = 8;
+  private static final int IDLE_TIMEOUT_SECONDS = 300;
+  private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
+  private volatile int port;
+
+  /** Whether the node can serve requests, with the details that {@code /_admin/health} reports. */
+  public record Health(boolean isReady, Map<String, Object> details) {}
+
+  private S3Server() {}
+
+  /** Starts the server, and completes once the port is bound. */
+  public static Future<S3Server> start(Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry, Supplier<Future<Health>> health) {
+    S3Server server = new S3Server();
+    FaultInjector faults = new FaultInjector(store);
+    AdminHandler admin = new AdminHandler(options.adminToken(), health, registry, faults);
+    Supplier<Deployable> listener = () -> context -> {
+      S3Handler handler = new S3Handler(store, options, faults, registry);
+      return vertx.createHttpServer(createHttpOptions(options))
+          .exceptionHandler(unused -> registry.counter("stagewrite.s3.connection.failures").increment())
+          .requestHandler(request -> (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
+          // With a negative port, all event loops share one free port.
+          .listen(options.port() == 0 ? -1 : options.port(), options.host())
+          .onSuccess(bound -> server.port = bound.actualPort());
+    };
+    Uploads uploads = new Uploads(store);
+    vertx.setPeriodic(EXPIRY_INTERVAL.toMillis(), unused -> uploads.expireUploads(System.currentTimeMillis())
+        .onFailure(cause -> LoggerFactory.getLogger(S3Server.class).warn("Cannot expire abandoned uploads: {}", cause.toString())));
+    int eventLoopCount = Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
+    return vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount)).map(server);
+  }
+
+  private static HttpServerOptions createHttpOptions(S3ServerOptions options) {
+    HttpServerOptions httpOptions = new HttpServerOptions()
+        .setHandle100ContinueAutomatically(true)
+        .setHttp2ClearTextEnabled(false)
+        .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+        .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
+        .setMaxHeaderSize(Limits.HEADER_BYTES)
+        .setMaxChunkSize(1 << 20);
+    S3ServerOptions.TlsFiles tls = options.tls();
+    return tls == null ? httpOptions : httpOptions.setSsl(true).setUseAlpn(false)
+        .setKeyCertOptions(new PemKeyCertOptions().setCertPath(tls.certificatePath()).setKeyPath(tls.keyPath()));
+  }
+
+  /** Returns the bound port. */
+  public int getPort() { return port; }
+}
