@@ -6,10 +6,9 @@ import java.util.Map;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.core.Future;
+import dev.stagewrite.store.backend.KeyValueStore;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -18,7 +17,7 @@ import io.vertx.core.http.HttpServerRequest;
 final class AdminHandler implements Handler<HttpServerRequest> {
   private static final int MAXIMUM_BODY_BYTES = 4096;
   private final @Nullable String token;
-  private final Supplier<Future<S3Server.Health>> health;
+  private final KeyValueStore store;
   private final PrometheusMeterRegistry registry;
   private final FaultInjector faults;
 
@@ -27,8 +26,8 @@ final class AdminHandler implements Handler<HttpServerRequest> {
     static final ObjectMapper MAPPER = new ObjectMapper();
   }
 
-  AdminHandler(@Nullable String token, Supplier<Future<S3Server.Health>> health, PrometheusMeterRegistry registry, FaultInjector faults) {
-    this.token = token; this.health = health; this.registry = registry; this.faults = faults;
+  AdminHandler(@Nullable String token, KeyValueStore store, PrometheusMeterRegistry registry, FaultInjector faults) {
+    this.token = token; this.store = store; this.registry = registry; this.faults = faults;
   }
 
   @Override public void handle(HttpServerRequest request) {
@@ -38,9 +37,7 @@ final class AdminHandler implements Handler<HttpServerRequest> {
       return;
     }
     switch (request.method().name() + " " + request.path()) {
-      case "GET /_admin/health" -> health.get()
-          .onSuccess(status -> sendJson(request, status.isReady() ? 200 : 503, status.details()))
-          .onFailure(cause -> sendError(request, 503, cause.toString()));
+      case "GET /_admin/health" -> { KeyValueStore.Health health = store.getHealth(); sendJson(request, health.ready() ? 200 : 503, health); }
       case "GET /_admin/metrics" -> request.response().putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8").end(registry.scrape());
       case "GET /_admin/faults" -> sendJson(request, 200, faults.getSettings());
       case "PUT /_admin/faults" -> {

@@ -3,7 +3,6 @@ package dev.stagewrite.store.s3;
 import java.time.Duration;
 import dev.stagewrite.store.backend.KeyValueStore;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
 import java.util.function.Supplier;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
@@ -20,16 +19,14 @@ public final class S3Server {
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
   private volatile int port;
 
-  /** Whether the node can serve requests, with the details that {@code /_admin/health} reports. */
-  public record Health(boolean isReady, Map<String, Object> details) {}
 
   private S3Server() {}
 
   /** Starts the server, and completes once the port is bound. */
-  public static Future<S3Server> start(Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry, Supplier<Future<Health>> health) {
+  public static Future<S3Server> start(Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
     S3Server server = new S3Server();
     FaultInjector faults = new FaultInjector(store);
-    AdminHandler admin = new AdminHandler(options.adminToken(), health, registry, faults);
+    AdminHandler admin = new AdminHandler(options.adminToken(), store, registry, faults);
     Supplier<Deployable> listener = () -> context -> {
       S3Handler handler = new S3Handler(store, options, faults, registry);
       return vertx.createHttpServer(createHttpOptions(options))
