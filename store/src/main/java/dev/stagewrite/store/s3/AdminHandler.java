@@ -1,17 +1,18 @@
 package dev.stagewrite.store.s3;
 
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stagewrite.store.backend.KeyValueStore;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Serves health, metrics and fault settings to callers that have the bearer token. */
 final class AdminHandler implements Handler<HttpServerRequest> {
@@ -26,36 +27,62 @@ final class AdminHandler implements Handler<HttpServerRequest> {
     static final ObjectMapper MAPPER = new ObjectMapper();
   }
 
-  AdminHandler(@Nullable String token, KeyValueStore store, PrometheusMeterRegistry registry, FaultInjector faults) {
-    this.token = token; this.store = store; this.registry = registry; this.faults = faults;
+  AdminHandler(
+      @Nullable String token,
+      KeyValueStore store,
+      PrometheusMeterRegistry registry,
+      FaultInjector faults) {
+    this.token = token;
+    this.store = store;
+    this.registry = registry;
+    this.faults = faults;
   }
 
-  @Override public void handle(HttpServerRequest request) {
-    if (token == null || !MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), String.valueOf(request.getHeader("authorization")).getBytes(UTF_8))) {
+  @Override
+  public void handle(HttpServerRequest request) {
+    if (token == null
+        || !MessageDigest.isEqual(
+            ("Bearer " + token).getBytes(UTF_8),
+            String.valueOf(request.getHeader("authorization")).getBytes(UTF_8))) {
       request.response().putHeader("WWW-Authenticate", "Bearer");
-      sendError(request, 401, "The request needs the header Authorization: Bearer $STAGEWRITE_TOKEN");
+      sendError(
+          request, 401, "The request needs the header Authorization: Bearer $STAGEWRITE_TOKEN");
       return;
     }
     switch (request.method().name() + " " + request.path()) {
-      case "GET /_admin/health" -> { KeyValueStore.Health health = store.getHealth(); sendJson(request, health.ready() ? 200 : 503, health); }
-      case "GET /_admin/metrics" -> request.response().putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8").end(registry.scrape());
+      case "GET /_admin/health" -> {
+        KeyValueStore.Health health = store.getHealth();
+        sendJson(request, health.ready() ? 200 : 503, health);
+      }
+      case "GET /_admin/metrics" ->
+          request
+              .response()
+              .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+              .end(registry.scrape());
       case "GET /_admin/faults" -> sendJson(request, 200, faults.getSettings());
       case "PUT /_admin/faults" -> {
         String length = request.getHeader("content-length");
         if (length == null || Long.parseLong(length) > MAXIMUM_BODY_BYTES) {
-          sendError(request, 400, "Content-Length must be present and at most " + MAXIMUM_BODY_BYTES);
+          sendError(
+              request, 400, "Content-Length must be present and at most " + MAXIMUM_BODY_BYTES);
         } else {
           request.body().onSuccess(body -> setFaults(request, body));
         }
       }
-      default -> sendError(request, 404, "The paths are GET /_admin/health, GET /_admin/metrics, and GET or PUT /_admin/faults");
+      default ->
+          sendError(
+              request,
+              404,
+              "The paths are GET /_admin/health, GET /_admin/metrics, and GET or PUT /_admin/faults");
     }
   }
 
   private void setFaults(HttpServerRequest request, Buffer body) {
     try {
       FaultSettings settings = Json.MAPPER.readValue(body.getBytes(), FaultSettings.class);
-      if (settings == null) { throw new IOException("the document is null"); }
+      if (settings == null) {
+        throw new IOException("the document is null");
+      }
       faults.setSettings(settings);
       LoggerFactory.getLogger(AdminHandler.class).info("Injecting {}", settings);
       sendJson(request, 200, settings);
@@ -64,9 +91,15 @@ final class AdminHandler implements Handler<HttpServerRequest> {
     }
   }
 
-  private static void sendError(HttpServerRequest request, int status, String message) { sendJson(request, status, Map.of("message", message)); }
+  private static void sendError(HttpServerRequest request, int status, String message) {
+    sendJson(request, status, Map.of("message", message));
+  }
 
   private static void sendJson(HttpServerRequest request, int status, Object value) {
-    request.response().setStatusCode(status).putHeader("Content-Type", "application/json").end(Json.MAPPER.valueToTree(value).toString());
+    request
+        .response()
+        .setStatusCode(status)
+        .putHeader("Content-Type", "application/json")
+        .end(Json.MAPPER.valueToTree(value).toString());
   }
 }

@@ -1,23 +1,26 @@
 package dev.stagewrite.store.s3;
 
-import java.util.Arrays;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
-import java.util.function.Consumer;
-import java.util.List;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.buffer.BufferInternal;
 
 /** A running checksum or hash of a body. */
 record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
   static final String HEADER_PREFIX = "x-amz-checksum-";
-  static final List<String> CHECKSUM_HEADERS = Stream.of("crc32c", "crc32", "crc64nvme", "sha1", "sha256", "sha512", "md5").map(name -> HEADER_PREFIX + name).toList();
+  static final List<String> CHECKSUM_HEADERS =
+      Stream.of("crc32c", "crc32", "crc64nvme", "sha1", "sha256", "sha512", "md5")
+          .map(name -> HEADER_PREFIX + name)
+          .toList();
 
   /** Returns the digest that one of {@link #CHECKSUM_HEADERS} names. */
   static Digest ofHeader(String header) {
@@ -29,7 +32,9 @@ record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
       case HEADER_PREFIX + "sha256" -> ofHash("SHA-256");
       case HEADER_PREFIX + "sha512" -> ofHash("SHA-512");
       case HEADER_PREFIX + "md5" -> ofHash("MD5");
-      default -> throw S3Error.INVALID_REQUEST.createException("The checksum " + header + " is not supported");
+      default ->
+          throw S3Error.INVALID_REQUEST.createException(
+              "The checksum " + header + " is not supported");
     };
   }
 
@@ -39,7 +44,13 @@ record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
   }
 
   private static Digest ofChecksum(Checksum checksum, int sizeBytes) {
-    return new Digest(checksum::update, () -> Arrays.copyOfRange(ByteBuffer.allocate(Long.BYTES).putLong(checksum.getValue()).array(), Long.BYTES - sizeBytes, Long.BYTES));
+    return new Digest(
+        checksum::update,
+        () ->
+            Arrays.copyOfRange(
+                ByteBuffer.allocate(Long.BYTES).putLong(checksum.getValue()).array(),
+                Long.BYTES - sizeBytes,
+                Long.BYTES));
   }
 
   static MessageDigest createMessageDigest(String algorithm) {
@@ -51,8 +62,12 @@ record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
   }
 
   /** Adds bytes without copying them. */
-  void addData(Buffer data) { updater.accept(((BufferInternal) data).getByteBuf().nioBuffer()); }
+  void addData(Buffer data) {
+    updater.accept(((BufferInternal) data).getByteBuf().nioBuffer());
+  }
 
   /** Returns the digest. A hash then starts again. */
-  byte[] finishDigest() { return finisher.get(); }
+  byte[] finishDigest() {
+    return finisher.get();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.s3;
 
 import java.time.Duration;
+
 /** The limits on a request. docs/s3-api.md states the same values. */
 final class Limits {
   static final int KEY_BYTES = 1024;

@@ -1,18 +1,20 @@
 package dev.stagewrite.store.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.stagewrite.store.backend.KeyValueStore.Entry;
-import io.vertx.core.Future;
 
 /** Builds one page of ListObjectsV2 or ListObjects. */
 final class ObjectListing {
   private static final String LAST_CODE_POINT = Character.toString(Character.MAX_CODE_POINT);
   // Keeps a token non-empty even before the first key.
   private static final String TOKEN_VERSION = "1";
-  // One child prefix can hide the rest of a scan, so a listing with a delimiter scans in small steps.
+  // One child prefix can hide the rest of a scan, so a listing with a delimiter scans in small
+  // steps.
   private static final int DELIMITED_SCAN_SIZE = 128;
   private final S3Request request;
   private final FaultInjector faults;
@@ -24,6 +26,7 @@ final class ObjectListing {
   private final int pageSize;
   private final List<Entry> objects = new ArrayList<>();
   private final List<String> childPrefixes = new ArrayList<>();
+
   /** The last key or child prefix that this page or an earlier one holds. */
   private String marker;
 
@@ -38,60 +41,111 @@ final class ObjectListing {
     // ListObjects has no token, so its client could not continue after an empty page.
     pageSize = isVersion2 ? faults.drawPageSize(requestedSize) : requestedSize;
     String token = request.getParameter("continuation-token");
-    marker = token.isEmpty() ? request.getParameter(isVersion2 ? "start-after" : "marker") : decodeToken(token);
+    marker =
+        token.isEmpty()
+            ? request.getParameter(isVersion2 ? "start-after" : "marker")
+            : decodeToken(token);
   }
 
   Future<Response> listPage() {
-    return (requestedSize == 0 ? Future.succeededFuture(false) : scanAfter(marker)).map(this::formatPage);
+    return (requestedSize == 0 ? Future.succeededFuture(false) : scanAfter(marker))
+        .map(this::formatPage);
   }
 
   /** Fills the page from the keys after {@code position}; returns whether further keys follow. */
   private Future<Boolean> scanAfter(String position) {
-    int scanSize = delimiter.isEmpty() ? Math.max(pageSize + 1, DELIMITED_SCAN_SIZE) : DELIMITED_SCAN_SIZE;
-    return faults.listEntries(bucketPrefix + prefix, bucketPrefix + position, scanSize).compose(entries -> {
-      String next = position;
-      for (Entry entry : entries) {
-        String key = entry.key().substring(bucketPrefix.length());
-        next = key;
-        if (faults.isHidden(entry)) { continue; }
-        int delimiterIndex = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
-        String name = delimiterIndex < 0 ? key : key.substring(0, delimiterIndex + delimiter.length());
-        if (delimiterIndex >= 0 && !key.startsWith(LAST_CODE_POINT, name.length())) { next = name + LAST_CODE_POINT; }
-        if (name.equals(marker)) { continue; }
-        if (objects.size() + childPrefixes.size() == pageSize) { return Future.succeededFuture(true); }
-        if (delimiterIndex < 0) { objects.add(entry); } else { childPrefixes.add(name); }
-        marker = name;
-      }
-      return entries.size() < scanSize ? Future.succeededFuture(false) : scanAfter(next);
-    });
+    int scanSize =
+        delimiter.isEmpty() ? Math.max(pageSize + 1, DELIMITED_SCAN_SIZE) : DELIMITED_SCAN_SIZE;
+    return faults
+        .listEntries(bucketPrefix + prefix, bucketPrefix + position, scanSize)
+        .compose(
+            entries -> {
+              String next = position;
+              for (Entry entry : entries) {
+                String key = entry.key().substring(bucketPrefix.length());
+                next = key;
+                if (faults.isHidden(entry)) {
+                  continue;
+                }
+                int delimiterIndex =
+                    delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
+                String name =
+                    delimiterIndex < 0
+                        ? key
+                        : key.substring(0, delimiterIndex + delimiter.length());
+                if (delimiterIndex >= 0 && !key.startsWith(LAST_CODE_POINT, name.length())) {
+                  next = name + LAST_CODE_POINT;
+                }
+                if (name.equals(marker)) {
+                  continue;
+                }
+                if (objects.size() + childPrefixes.size() == pageSize) {
+                  return Future.succeededFuture(true);
+                }
+                if (delimiterIndex < 0) {
+                  objects.add(entry);
+                } else {
+                  childPrefixes.add(name);
+                }
+                marker = name;
+              }
+              return entries.size() < scanSize ? Future.succeededFuture(false) : scanAfter(next);
+            });
   }
 
   private Response formatPage(boolean isTruncated) {
-    XmlWriter xml = new XmlWriter("ListBucketResult").addElement("Name", request.getBucket())
-        .addElement("Prefix", request.encodeListedKey(prefix)).addOptionalElement("Delimiter", request.encodeListedKey(delimiter))
-        .addElement("MaxKeys", requestedSize).addOptionalElement("EncodingType", request.getParameter("encoding-type")).addElement("IsTruncated", isTruncated);
+    XmlWriter xml =
+        new XmlWriter("ListBucketResult")
+            .addElement("Name", request.getBucket())
+            .addElement("Prefix", request.encodeListedKey(prefix))
+            .addOptionalElement("Delimiter", request.encodeListedKey(delimiter))
+            .addElement("MaxKeys", requestedSize)
+            .addOptionalElement("EncodingType", request.getParameter("encoding-type"))
+            .addElement("IsTruncated", isTruncated);
     if (isVersion2) {
       xml.addElement("KeyCount", objects.size() + childPrefixes.size())
-          .addOptionalElement("StartAfter", request.encodeListedKey(request.getParameter("start-after")))
+          .addOptionalElement(
+              "StartAfter", request.encodeListedKey(request.getParameter("start-after")))
           .addOptionalElement("ContinuationToken", request.getParameter("continuation-token"))
-          .addOptionalElement("NextContinuationToken", isTruncated ? TOKEN_VERSION + Base64.getUrlEncoder().withoutPadding().encodeToString(marker.getBytes(UTF_8)) : "");
+          .addOptionalElement(
+              "NextContinuationToken",
+              isTruncated
+                  ? TOKEN_VERSION
+                      + Base64.getUrlEncoder()
+                          .withoutPadding()
+                          .encodeToString(marker.getBytes(UTF_8))
+                  : "");
     } else {
-      xml.addElement("Marker", request.encodeListedKey(request.getParameter("marker"))).addOptionalElement("NextMarker", isTruncated ? request.encodeListedKey(marker) : "");
+      xml.addElement("Marker", request.encodeListedKey(request.getParameter("marker")))
+          .addOptionalElement("NextMarker", isTruncated ? request.encodeListedKey(marker) : "");
     }
     for (Entry entry : objects) {
-      xml.startElement("Contents").addElement("Key", request.encodeListedKey(entry.key().substring(bucketPrefix.length())))
-          .addTimestamp("LastModified", entry.modifiedAtMillis()).addElement("ETag", entry.etag()).addElement("Size", entry.sizeBytes()).addElement("StorageClass", "STANDARD").endElement();
+      xml.startElement("Contents")
+          .addElement("Key", request.encodeListedKey(entry.key().substring(bucketPrefix.length())))
+          .addTimestamp("LastModified", entry.modifiedAtMillis())
+          .addElement("ETag", entry.etag())
+          .addElement("Size", entry.sizeBytes())
+          .addElement("StorageClass", "STANDARD")
+          .endElement();
     }
-    childPrefixes.forEach(name -> xml.startElement("CommonPrefixes").addElement("Prefix", request.encodeListedKey(name)).endElement());
+    childPrefixes.forEach(
+        name ->
+            xml.startElement("CommonPrefixes")
+                .addElement("Prefix", request.encodeListedKey(name))
+                .endElement());
     return Response.of(xml);
   }
 
   private static String decodeToken(String token) {
     try {
-      if (!token.startsWith(TOKEN_VERSION)) { throw new IllegalArgumentException("unknown token version"); }
-      return new String(Base64.getUrlDecoder().decode(token.substring(TOKEN_VERSION.length())), UTF_8);
+      if (!token.startsWith(TOKEN_VERSION)) {
+        throw new IllegalArgumentException("unknown token version");
+      }
+      return new String(
+          Base64.getUrlDecoder().decode(token.substring(TOKEN_VERSION.length())), UTF_8);
     } catch (IllegalArgumentException e) {
-      throw S3Error.INVALID_ARGUMENT.createException("The continuation-token is invalid: " + e.getMessage());
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "The continuation-token is invalid: " + e.getMessage());
     }
   }
 }

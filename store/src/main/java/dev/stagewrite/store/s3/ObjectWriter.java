@@ -1,49 +1,78 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.backend.KeyValueStore.Condition;
+import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
+import dev.stagewrite.store.backend.StoreException;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import dev.stagewrite.store.backend.KeyValueStore;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import dev.stagewrite.store.backend.StoreException;
 import java.util.stream.Stream;
-import dev.stagewrite.store.backend.KeyValueStore.Condition;
-import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 
 /** PutObject, DeleteObject and DeleteObjects. */
 final class ObjectWriter {
   private static final String METADATA_PREFIX = "x-amz-meta-";
-  private static final Set<String> STORED_HEADERS = Set.of("content-type", "content-encoding", "content-language", "content-disposition", "cache-control", "expires");
+  private static final Set<String> STORED_HEADERS =
+      Set.of(
+          "content-type",
+          "content-encoding",
+          "content-language",
+          "content-disposition",
+          "cache-control",
+          "expires");
   private final KeyValueStore store;
   private final Buckets buckets;
   private final FaultInjector faults;
 
-  ObjectWriter(KeyValueStore store, Buckets buckets, FaultInjector faults) { this.store = store; this.buckets = buckets; this.faults = faults; }
+  ObjectWriter(KeyValueStore store, Buckets buckets, FaultInjector faults) {
+    this.store = store;
+    this.buckets = buckets;
+    this.faults = faults;
+  }
 
   Future<Response> putObject(S3Request request, RequestBody body) {
-    return writeValue(request, body, request.getObjectKey(), readStoredHeaders(request), Conditions.parseWriteCondition(request));
+    return writeValue(
+        request,
+        body,
+        request.getObjectKey(),
+        readStoredHeaders(request),
+        Conditions.parseWriteCondition(request));
   }
 
   /** Stores a verified body under {@code storeKey}, and sets the response's ETag and checksums. */
-  Future<Response> writeValue(S3Request request, RequestBody body, String storeKey, Map<String, String> headers, Condition condition) {
+  Future<Response> writeValue(
+      S3Request request,
+      RequestBody body,
+      String storeKey,
+      Map<String, String> headers,
+      Condition condition) {
     ValueWriter writer = store.startWrite(storeKey, body.getSizeBytes());
     return body.streamTo(writer::appendData)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))
         .onFailure(unused -> writer.discardValue())
-        .compose(verified -> {
-          Map<String, String> attributes = new HashMap<>(headers);
-          attributes.putAll(verified.checksums());
-          return writer.commitValue(verified.etag(), attributes, condition).map(outcome -> {
-            Conditions.requireWritten(outcome);
-            request.getResponse().putHeader("ETag", verified.etag()).headers().addAll(verified.checksums());
-            return Response.ofStatus(200);
-          });
-        });
+        .compose(
+            verified -> {
+              Map<String, String> attributes = new HashMap<>(headers);
+              attributes.putAll(verified.checksums());
+              return writer
+                  .commitValue(verified.etag(), attributes, condition)
+                  .map(
+                      outcome -> {
+                        Conditions.requireWritten(outcome);
+                        request
+                            .getResponse()
+                            .putHeader("ETag", verified.etag())
+                            .headers()
+                            .addAll(verified.checksums());
+                        return Response.ofStatus(200);
+                      });
+            });
   }
 
   /** Returns the headers that a read of the object returns again. */
@@ -60,16 +89,28 @@ final class ObjectWriter {
       headers.merge(name, header.getValue(), (first, second) -> first + "," + second);
     }
     if (metadataBytes > Limits.USER_METADATA_BYTES) {
-      throw S3Error.METADATA_TOO_LARGE.createException("The user metadata has " + metadataBytes + " bytes; the limit is " + Limits.USER_METADATA_BYTES);
+      throw S3Error.METADATA_TOO_LARGE.createException(
+          "The user metadata has "
+              + metadataBytes
+              + " bytes; the limit is "
+              + Limits.USER_METADATA_BYTES);
     }
-    headers.computeIfPresent("content-encoding", (name, codings) -> Stream.of(codings.split(",")).map(String::strip)
-        .filter(coding -> !coding.equals("aws-chunked")).reduce((first, second) -> first + "," + second).orElse(null));
+    headers.computeIfPresent(
+        "content-encoding",
+        (name, codings) ->
+            Stream.of(codings.split(","))
+                .map(String::strip)
+                .filter(coding -> !coding.equals("aws-chunked"))
+                .reduce((first, second) -> first + "," + second)
+                .orElse(null));
     headers.remove("content-type", "application/octet-stream");
     return headers;
   }
 
   Future<Response> deleteObject(S3Request request) {
-    if (request.getHeader("if-match") != null) { throw createConditionalDeleteException(); }
+    if (request.getHeader("if-match") != null) {
+      throw createConditionalDeleteException();
+    }
     return faults.deleteKeys(List.of(request.getObjectKey())).map(unused -> Response.ofStatus(204));
   }
 
@@ -81,18 +122,27 @@ final class ObjectWriter {
     for (Map<String, String> item : document.items()) {
       String key = XmlDocument.getRequiredField(item, "Key");
       S3Request.validateKey(key);
-      if (item.size() > 1) { throw createConditionalDeleteException(); }
+      if (item.size() > 1) {
+        throw createConditionalDeleteException();
+      }
       if (faults.drawDeleteFailure()) {
-        xml.startElement("Error").addElement("Key", key).addElement("Code", "InternalError").addElement("Message", "Injected fault").endElement();
+        xml.startElement("Error")
+            .addElement("Key", key)
+            .addElement("Code", "InternalError")
+            .addElement("Message", "Injected fault")
+            .endElement();
         continue;
       }
       storeKeys.add(Keys.formatObjectKey(request.getBucket(), key));
-      if (!isQuiet) { xml.startElement("Deleted").addElement("Key", key).endElement(); }
+      if (!isQuiet) {
+        xml.startElement("Deleted").addElement("Key", key).endElement();
+      }
     }
     return faults.deleteKeys(storeKeys).map(unused -> Response.of(xml));
   }
 
   private static StoreException createConditionalDeleteException() {
-    return S3Error.NOT_IMPLEMENTED.createException("A delete with a condition or a version is not implemented");
+    return S3Error.NOT_IMPLEMENTED.createException(
+        "A delete with a condition or a version is not implemented");
   }
 }

@@ -1,10 +1,6 @@
 package dev.stagewrite.store.s3;
 
-import java.util.function.Function;
-import java.util.Iterator;
 import dev.stagewrite.store.backend.KeyValueStore;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -12,6 +8,10 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.streams.WriteStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the values of several entries, in order, to one sink, with backpressure. */
 final class PartStream implements WriteStream<Buffer> {
@@ -21,7 +21,9 @@ final class PartStream implements WriteStream<Buffer> {
   private long pendingBytes;
   private @Nullable Handler<Void> drainHandler;
 
-  PartStream(Function<Buffer, Future<Void>> sink) { this.sink = sink; }
+  PartStream(Function<Buffer, Future<Void>> sink) {
+    this.sink = sink;
+  }
 
   Future<Void> copyParts(KeyValueStore store, List<Entry> parts) {
     copyNextPart(store, parts.stream().filter(part -> part.sizeBytes() > 0).iterator());
@@ -34,30 +36,58 @@ final class PartStream implements WriteStream<Buffer> {
       return;
     }
     Entry part = parts.next();
-    store.sendValue(part, 0, part.sizeBytes(), this).onFailure(result::tryFail)
-        .onSuccess(unused -> Vertx.currentContext().runOnContext(event -> copyNextPart(store, parts)));
+    store
+        .sendValue(part, 0, part.sizeBytes(), this)
+        .onFailure(result::tryFail)
+        .onSuccess(
+            unused -> Vertx.currentContext().runOnContext(event -> copyNextPart(store, parts)));
   }
 
-  @Override public Future<Void> write(Buffer data) {
-    if (result.future().isComplete()) { return result.future(); }
+  @Override
+  public Future<Void> write(Buffer data) {
+    if (result.future().isComplete()) {
+      return result.future();
+    }
     int length = data.length();
     pendingBytes += length;
-    return sink.apply(data).onFailure(result::tryFail).onComplete(unused -> {
-      boolean wasFull = writeQueueFull();
-      pendingBytes -= length;
-      if (wasFull && !writeQueueFull() && drainHandler != null) { drainHandler.handle(null); }
-    });
+    return sink.apply(data)
+        .onFailure(result::tryFail)
+        .onComplete(
+            unused -> {
+              boolean wasFull = writeQueueFull();
+              pendingBytes -= length;
+              if (wasFull && !writeQueueFull() && drainHandler != null) {
+                drainHandler.handle(null);
+              }
+            });
   }
 
   /** Ends one part; the sink stays open for the next. */
-  @Override public Future<Void> end() { return Future.succeededFuture(); }
+  @Override
+  public Future<Void> end() {
+    return Future.succeededFuture();
+  }
 
   /** Ignores the handler, because each write reports its own failure. */
-  @Override public PartStream exceptionHandler(@Nullable Handler<Throwable> handler) { return this; }
+  @Override
+  public PartStream exceptionHandler(@Nullable Handler<Throwable> handler) {
+    return this;
+  }
 
-  @Override public PartStream setWriteQueueMaxSize(int maximumBytes) { pendingLimitBytes = maximumBytes; return this; }
+  @Override
+  public PartStream setWriteQueueMaxSize(int maximumBytes) {
+    pendingLimitBytes = maximumBytes;
+    return this;
+  }
 
-  @Override public boolean writeQueueFull() { return pendingBytes >= pendingLimitBytes; }
+  @Override
+  public boolean writeQueueFull() {
+    return pendingBytes >= pendingLimitBytes;
+  }
 
-  @Override public PartStream drainHandler(@Nullable Handler<Void> handler) { drainHandler = handler; return this; }
+  @Override
+  public PartStream drainHandler(@Nullable Handler<Void> handler) {
+    drainHandler = handler;
+    return this;
+  }
 }

@@ -1,19 +1,22 @@
 package dev.stagewrite.store.s3;
 
-import java.util.Base64;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.store.backend.StoreException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Streams the body of a paused request, and verifies its length and each digest that the client sent. */
+/**
+ * Streams the body of a paused request, and verifies its length and each digest that the client
+ * sent.
+ */
 final class RequestBody {
   // MD5 costs 1.5 CPU seconds per GB, so only a small body gets S3's MD5 ETag without asking.
   private static final int MD5_LIMIT_BYTES = 64 << 10;
@@ -37,32 +40,52 @@ final class RequestBody {
   RequestBody(S3Request request, Signature signature, long limitBytes) {
     this.request = request;
     payloadHash = String.valueOf(request.getHeader("x-amz-content-sha256"));
-    decoder = switch (payloadHash) {
-      case "STREAMING-UNSIGNED-PAYLOAD-TRAILER" -> new ChunkDecoder(null, this::acceptData);
-      case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" -> new ChunkDecoder(signature, this::acceptData);
-      default -> null;
-    };
-    sha256 = decoder != null || payloadHash.equals("UNSIGNED-PAYLOAD") ? null : Digest.ofHash("SHA-256");
+    decoder =
+        switch (payloadHash) {
+          case "STREAMING-UNSIGNED-PAYLOAD-TRAILER" -> new ChunkDecoder(null, this::acceptData);
+          case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" ->
+              new ChunkDecoder(signature, this::acceptData);
+          default -> null;
+        };
+    sha256 =
+        decoder != null || payloadHash.equals("UNSIGNED-PAYLOAD") ? null : Digest.ofHash("SHA-256");
     String lengthHeader = decoder == null ? "content-length" : "x-amz-decoded-content-length";
     String length = request.getHeader(lengthHeader);
-    if (length == null) { throw S3Error.MISSING_CONTENT_LENGTH.createException("The request has no " + lengthHeader + " header"); }
+    if (length == null) {
+      throw S3Error.MISSING_CONTENT_LENGTH.createException(
+          "The request has no " + lengthHeader + " header");
+    }
     sizeBytes = S3Request.parseNumber(lengthHeader, length);
-    if (sizeBytes > limitBytes) { throw S3Error.ENTITY_TOO_LARGE.createException("The body has " + sizeBytes + " bytes; the limit is " + limitBytes); }
-    md5 = sizeBytes <= MD5_LIMIT_BYTES || request.getHeader("content-md5") != null ? Digest.ofHash("MD5") : null;
+    if (sizeBytes > limitBytes) {
+      throw S3Error.ENTITY_TOO_LARGE.createException(
+          "The body has " + sizeBytes + " bytes; the limit is " + limitBytes);
+    }
+    md5 =
+        sizeBytes <= MD5_LIMIT_BYTES || request.getHeader("content-md5") != null
+            ? Digest.ofHash("MD5")
+            : null;
   }
 
-  long getSizeBytes() { return sizeBytes; }
+  long getSizeBytes() {
+    return sizeBytes;
+  }
 
   /** Also verifies the {@code x-amz-checksum-*} headers and trailers against the body. */
   RequestBody enableChecksums() {
     for (String header : Digest.CHECKSUM_HEADERS) {
-      if (request.getHeader(header) != null) { checksums.put(header, Digest.ofHeader(header)); }
+      if (request.getHeader(header) != null) {
+        checksums.put(header, Digest.ofHeader(header));
+      }
     }
     String trailer = request.getHeader("x-amz-trailer");
-    if (trailer != null) { checksums.put(trailer.toLowerCase(Locale.ROOT), Digest.ofHeader(trailer.toLowerCase(Locale.ROOT))); }
+    if (trailer != null) {
+      checksums.put(
+          trailer.toLowerCase(Locale.ROOT), Digest.ofHeader(trailer.toLowerCase(Locale.ROOT)));
+    }
     String algorithm = request.getHeader("x-amz-sdk-checksum-algorithm");
     if (algorithm != null && checksums.isEmpty()) {
-      throw S3Error.INVALID_REQUEST.createException("The request has no supported checksum for x-amz-sdk-checksum-algorithm=" + algorithm);
+      throw S3Error.INVALID_REQUEST.createException(
+          "The request has no supported checksum for x-amz-sdk-checksum-algorithm=" + algorithm);
     }
     return this;
   }
@@ -70,16 +93,34 @@ final class RequestBody {
   /** Reads the whole body into memory. */
   Future<Buffer> readContent() {
     Buffer content = Buffer.buffer();
-    return streamTo(data -> { content.appendBuffer(data); return Future.succeededFuture(); }).map(content);
+    return streamTo(
+            data -> {
+              content.appendBuffer(data);
+              return Future.succeededFuture();
+            })
+        .map(content);
   }
 
-  /** Passes the decoded bytes to {@code dataSink}. They are verified only when the result succeeds. */
+  /**
+   * Passes the decoded bytes to {@code dataSink}. They are verified only when the result succeeds.
+   */
   Future<Verified> streamTo(Function<Buffer, Future<Void>> dataSink) {
     sink = dataSink;
     HttpServerRequest http = request.getHttp();
-    if (http.response().closed()) { return Future.failedFuture(createIncompleteException()); }
+    if (http.response().closed()) {
+      return Future.failedFuture(createIncompleteException());
+    }
     http.exceptionHandler(unused -> result.tryFail(createIncompleteException()))
-        .handler(data -> runStep(() -> { if (decoder == null) { acceptData(data); } else { decoder.decodeData(data); } }))
+        .handler(
+            data ->
+                runStep(
+                    () -> {
+                      if (decoder == null) {
+                        acceptData(data);
+                      } else {
+                        decoder.decodeData(data);
+                      }
+                    }))
         .endHandler(unused -> runStep(() -> result.complete(verifyBody())))
         .resume();
     return result.future();
@@ -98,48 +139,79 @@ final class RequestBody {
   private void acceptData(Buffer data) {
     int length = data.length();
     receivedBytes += length;
-    if (receivedBytes > sizeBytes) { throw createIncompleteException(); }
-    if (result.future().isComplete()) { return; }
-    if (sha256 != null) { sha256.addData(data); }
-    if (md5 != null) { md5.addData(data); }
+    if (receivedBytes > sizeBytes) {
+      throw createIncompleteException();
+    }
+    if (result.future().isComplete()) {
+      return;
+    }
+    if (sha256 != null) {
+      sha256.addData(data);
+    }
+    if (md5 != null) {
+      md5.addData(data);
+    }
     checksums.values().forEach(checksum -> checksum.addData(data));
     pendingBytes += length;
     if (pendingBytes > PENDING_LIMIT_BYTES && !isPaused) {
       isPaused = true;
       request.getHttp().pause();
     }
-    sink.apply(data).onComplete(outcome -> {
-      pendingBytes -= length;
-      if (outcome.failed()) {
-        result.tryFail(outcome.cause());
-      } else if (isPaused && pendingBytes <= PENDING_LIMIT_BYTES / 2 && !result.future().isComplete()) {
-        isPaused = false;
-        request.getHttp().resume();
-      }
-    });
+    sink.apply(data)
+        .onComplete(
+            outcome -> {
+              pendingBytes -= length;
+              if (outcome.failed()) {
+                result.tryFail(outcome.cause());
+              } else if (isPaused
+                  && pendingBytes <= PENDING_LIMIT_BYTES / 2
+                  && !result.future().isComplete()) {
+                isPaused = false;
+                request.getHttp().resume();
+              }
+            });
   }
 
   private Verified verifyBody() {
     Map<String, String> trailers = decoder == null ? Map.of() : decoder.finishBody();
-    if (receivedBytes != sizeBytes) { throw createIncompleteException(); }
-    if (sha256 != null && !HexFormat.of().formatHex(sha256.finishDigest()).equalsIgnoreCase(payloadHash)) {
-      throw S3Error.CONTENT_SHA256_MISMATCH.createException("The body does not match x-amz-content-sha256");
+    if (receivedBytes != sizeBytes) {
+      throw createIncompleteException();
+    }
+    if (sha256 != null
+        && !HexFormat.of().formatHex(sha256.finishDigest()).equalsIgnoreCase(payloadHash)) {
+      throw S3Error.CONTENT_SHA256_MISMATCH.createException(
+          "The body does not match x-amz-content-sha256");
     }
     Map<String, String> values = new HashMap<>();
-    checksums.forEach((header, checksum) -> values.put(header, verifyDigest(header, checksum.finishDigest(), trailers.getOrDefault(header, request.getHeader(header)))));
-    if (md5 == null) { return new Verified(Conditions.generateEtag(1), values); }
+    checksums.forEach(
+        (header, checksum) ->
+            values.put(
+                header,
+                verifyDigest(
+                    header,
+                    checksum.finishDigest(),
+                    trailers.getOrDefault(header, request.getHeader(header)))));
+    if (md5 == null) {
+      return new Verified(Conditions.generateEtag(1), values);
+    }
     byte[] hash = md5.finishDigest();
-    if (request.getHeader("content-md5") != null) { verifyDigest("Content-MD5", hash, request.getHeader("content-md5")); }
+    if (request.getHeader("content-md5") != null) {
+      verifyDigest("Content-MD5", hash, request.getHeader("content-md5"));
+    }
     return new Verified("\"" + HexFormat.of().formatHex(hash) + "\"", values);
   }
 
   static String verifyDigest(String header, byte[] digest, @Nullable String expected) {
     String actual = Base64.getEncoder().encodeToString(digest);
-    if (!actual.equals(expected)) { throw S3Error.BAD_DIGEST.createException("The body has " + header + "=" + actual + ", but the request states " + expected); }
+    if (!actual.equals(expected)) {
+      throw S3Error.BAD_DIGEST.createException(
+          "The body has " + header + "=" + actual + ", but the request states " + expected);
+    }
     return actual;
   }
 
   private StoreException createIncompleteException() {
-    return S3Error.INCOMPLETE_BODY.createException("The request states " + sizeBytes + " bytes, but " + receivedBytes + " arrived");
+    return S3Error.INCOMPLETE_BODY.createException(
+        "The request states " + sizeBytes + " bytes, but " + receivedBytes + " arrived");
   }
 }

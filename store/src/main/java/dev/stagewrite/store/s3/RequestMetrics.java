@@ -1,12 +1,12 @@
 package dev.stagewrite.store.s3;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Counts requests, their time and their bytes. Each event loop has its own instance. */
 final class RequestMetrics {
@@ -27,11 +27,26 @@ final class RequestMetrics {
   }
 
   /** {@code operation} is null for a request that was refused before it was routed. */
-  void recordRequest(@Nullable Operation operation, int status, long durationNanos, long requestBytes, long responseBytes) {
-    Counters counters = countersBySeries.computeIfAbsent(new Series(operation, status), series -> {
-      String[] tags = {"operation", operation == null ? "unknown" : operation.name().toLowerCase(Locale.ROOT), "status", Integer.toString(status)};
-      return new Counters(registry.counter("stagewrite.s3.requests", tags), registry.counter("stagewrite.s3.request.seconds", tags));
-    });
+  void recordRequest(
+      @Nullable Operation operation,
+      int status,
+      long durationNanos,
+      long requestBytes,
+      long responseBytes) {
+    Counters counters =
+        countersBySeries.computeIfAbsent(
+            new Series(operation, status),
+            series -> {
+              String[] tags = {
+                "operation",
+                operation == null ? "unknown" : operation.name().toLowerCase(Locale.ROOT),
+                "status",
+                Integer.toString(status)
+              };
+              return new Counters(
+                  registry.counter("stagewrite.s3.requests", tags),
+                  registry.counter("stagewrite.s3.request.seconds", tags));
+            });
     counters.requestCount().increment();
     counters.seconds().increment((double) durationNanos / TimeUnit.SECONDS.toNanos(1));
     receivedBytes.increment((double) requestBytes);

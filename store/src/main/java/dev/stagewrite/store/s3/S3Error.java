@@ -1,6 +1,7 @@
 package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.StoreException;
+
 /** The S3 error codes of the front end, with their HTTP statuses. */
 enum S3Error {
   AUTHORIZATION_HEADER_MALFORMED(400, "AuthorizationHeaderMalformed"),
@@ -37,9 +38,16 @@ enum S3Error {
   private final int status;
   private final String code;
 
-  S3Error(int status, String code) { this.status = status; this.code = code; }
+  S3Error(int status, String code) {
+    this.status = status;
+    this.code = code;
+  }
 
-  StoreException createException(String message) { return new StoreException(status, code, message); }
+  StoreException createException(String message) {
+    return new StoreException(status, code, message);
+  }
 
-  boolean matches(StoreException exception) { return code.equals(exception.getCode()); }
+  boolean matches(StoreException exception) {
+    return code.equals(exception.getCode());
+  }
 }

@@ -1,9 +1,6 @@
 package dev.stagewrite.store.s3;
 
-import java.io.IOException;
 import dev.stagewrite.store.backend.KeyValueStore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.stagewrite.store.backend.StoreException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -13,6 +10,9 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Authenticates, routes and answers S3 requests. Each event loop has its own instance. */
 public final class S3Handler implements Handler<HttpServerRequest> {
@@ -31,10 +31,16 @@ public final class S3Handler implements Handler<HttpServerRequest> {
 
   /** Creates a handler with one key pair and no administration paths. */
   public S3Handler(KeyValueStore store, String accessKey, String secretKey) {
-    this(store, new S3ServerOptions("", 0, new S3ServerOptions.KeyPair(accessKey, secretKey), null, null, null), new FaultInjector(store), new SimpleMeterRegistry());
+    this(
+        store,
+        new S3ServerOptions(
+            "", 0, new S3ServerOptions.KeyPair(accessKey, secretKey), null, null, null),
+        new FaultInjector(store),
+        new SimpleMeterRegistry());
   }
 
-  S3Handler(KeyValueStore store, S3ServerOptions options, FaultInjector faults, MeterRegistry registry) {
+  S3Handler(
+      KeyValueStore store, S3ServerOptions options, FaultInjector faults, MeterRegistry registry) {
     this.store = store;
     this.faults = faults;
     verifier = new SignatureVerifier(options);
@@ -45,9 +51,11 @@ public final class S3Handler implements Handler<HttpServerRequest> {
     uploads = new Uploads(store);
   }
 
-  @Override public void handle(HttpServerRequest http) {
+  @Override
+  public void handle(HttpServerRequest http) {
     long startNanos = System.nanoTime();
-    http.response().headersEndHandler(unused -> http.response().putHeader("Date", formatCurrentDate()));
+    http.response()
+        .headersEndHandler(unused -> http.response().putHeader("Date", formatCurrentDate()));
     Operation operation = null;
     Future<Long> sentBytes;
     try {
@@ -60,19 +68,31 @@ public final class S3Handler implements Handler<HttpServerRequest> {
       sentBytes = Future.failedFuture(e);
     }
     Operation routed = operation;
-    sentBytes.onComplete(result -> {
-      int status = result.succeeded() ? http.response().getStatusCode() : sendError(http, result.cause());
-      metrics.recordRequest(routed, status, System.nanoTime() - startNanos, http.bytesRead(), result.succeeded() ? result.result() : 0);
-      if (!http.isEnded()) {
-        // Discards the rest of the body, so that a client that is still sending reads the response.
-        http.handler(null).resume();
-      }
-    });
+    sentBytes.onComplete(
+        result -> {
+          int status =
+              result.succeeded()
+                  ? http.response().getStatusCode()
+                  : sendError(http, result.cause());
+          metrics.recordRequest(
+              routed,
+              status,
+              System.nanoTime() - startNanos,
+              http.bytesRead(),
+              result.succeeded() ? result.result() : 0);
+          if (!http.isEnded()) {
+            // Discards the rest of the body, so that a client that is still sending reads the
+            // response.
+            http.handler(null).resume();
+          }
+        });
   }
 
   private Future<Long> serveRequest(S3Request request, Operation operation, Signature signature) {
     if (operation.isWrite()) {
-      if (!signature.isWriter()) { throw S3Error.ACCESS_DENIED.createException("The access key may only read"); }
+      if (!signature.isWriter()) {
+        throw S3Error.ACCESS_DENIED.createException("The access key may only read");
+      }
       request.getHttp().pause();
     }
     Future<Void> admission = faults.admitRequest(request, operation);
@@ -82,48 +102,85 @@ public final class S3Handler implements Handler<HttpServerRequest> {
     if (operation != Operation.LIST_BUCKETS && operation != Operation.CREATE_BUCKET) {
       admission = admission.compose(unused -> buckets.requireBucket(request.getBucket()));
     }
-    return admission.compose(unused -> runOperation(request, operation, signature)).compose(response ->
-        operation.isWrite() && faults.drawLostResponse() ? request.getHttp().connection().close().map(0L)
-            : sendResponse(request.getResponse(), response).map((long) response.body().length()));
+    return admission
+        .compose(unused -> runOperation(request, operation, signature))
+        .compose(
+            response ->
+                operation.isWrite() && faults.drawLostResponse()
+                    ? request.getHttp().connection().close().map(0L)
+                    : sendResponse(request.getResponse(), response)
+                        .map((long) response.body().length()));
   }
 
-  private Future<Response> runOperation(S3Request request, Operation operation, Signature signature) {
+  private Future<Response> runOperation(
+      S3Request request, Operation operation, Signature signature) {
     return switch (operation) {
       case LIST_BUCKETS -> buckets.listBuckets(request.getParameter("prefix"));
       case CREATE_BUCKET -> buckets.createBucket(request.getBucket());
       case DELETE_BUCKET -> buckets.deleteBucket(request.getBucket());
       case HEAD_BUCKET -> {
-        request.getResponse().putHeader("x-amz-bucket-region", "us-east-1")
-            .putHeader("x-stagewrite-listing-staleness-ms", Integer.toString(faults.getSettings().listingStalenessMillis()));
+        request
+            .getResponse()
+            .putHeader("x-amz-bucket-region", "us-east-1")
+            .putHeader(
+                "x-stagewrite-listing-staleness-ms",
+                Integer.toString(faults.getSettings().listingStalenessMillis()));
         yield Future.succeededFuture(Response.ofStatus(200));
       }
-      case GET_BUCKET_LOCATION -> Future.succeededFuture(Response.of(new XmlWriter("LocationConstraint")));
+      case GET_BUCKET_LOCATION ->
+          Future.succeededFuture(Response.of(new XmlWriter("LocationConstraint")));
       case LIST_OBJECTS -> new ObjectListing(request, faults).listPage();
-      case PUT_OBJECT -> writer.putObject(request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums());
+      case PUT_OBJECT ->
+          writer.putObject(
+              request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums());
       case DELETE_OBJECT -> writer.deleteObject(request);
-      case DELETE_OBJECTS -> new RequestBody(request, signature, Limits.DOCUMENT_BYTES).enableChecksums().readContent().compose(content -> writer.deleteObjects(request, content));
+      case DELETE_OBJECTS ->
+          new RequestBody(request, signature, Limits.DOCUMENT_BYTES)
+              .enableChecksums()
+              .readContent()
+              .compose(content -> writer.deleteObjects(request, content));
       case LIST_UPLOADS -> uploads.listUploads(request);
       case CREATE_UPLOAD -> uploads.createUpload(request);
-      case UPLOAD_PART -> uploads.uploadPart(request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums(), writer);
+      case UPLOAD_PART ->
+          uploads.uploadPart(
+              request,
+              new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums(),
+              writer);
       case LIST_PARTS -> uploads.listParts(request);
       case ABORT_UPLOAD -> uploads.abortUpload(request);
       // Its checksum headers describe the object, not the document.
-      case COMPLETE_UPLOAD -> new RequestBody(request, signature, Limits.DOCUMENT_BYTES).readContent()
-          .compose(content -> new UploadCompletion(store, uploads, request, content).completeUpload());
-      case GET_OBJECT, HEAD_OBJECT -> throw new IllegalArgumentException("ObjectReader streams the response of " + operation);
+      case COMPLETE_UPLOAD ->
+          new RequestBody(request, signature, Limits.DOCUMENT_BYTES)
+              .readContent()
+              .compose(
+                  content ->
+                      new UploadCompletion(store, uploads, request, content).completeUpload());
+      case GET_OBJECT, HEAD_OBJECT ->
+          throw new IllegalArgumentException("ObjectReader streams the response of " + operation);
     };
   }
 
   private static Future<Void> sendResponse(HttpServerResponse http, Response response) {
     http.setStatusCode(response.status());
-    return response.body().length() == 0 ? http.end() : http.putHeader("Content-Type", "application/xml").end(response.body());
+    return response.body().length() == 0
+        ? http.end()
+        : http.putHeader("Content-Type", "application/xml").end(response.body());
   }
 
-  /** Sends the error document, or closes the connection if it is too late for one; returns the status. */
+  /**
+   * Sends the error document, or closes the connection if it is too late for one; returns the
+   * status.
+   */
   private static int sendError(HttpServerRequest http, Throwable cause) {
     HttpServerResponse response = http.response();
-    StoreException error = cause instanceof StoreException known ? known : S3Error.INTERNAL_ERROR.createException("The request failed; the node's log has the cause");
-    if (!(cause instanceof StoreException) && !response.closed() && !(cause instanceof IOException && response.headWritten())) {
+    StoreException error =
+        cause instanceof StoreException known
+            ? known
+            : S3Error.INTERNAL_ERROR.createException(
+                "The request failed; the node's log has the cause");
+    if (!(cause instanceof StoreException)
+        && !response.closed()
+        && !(cause instanceof IOException && response.headWritten())) {
       LOGGER.warn("{} {} failed: {}", http.method(), http.path(), cause.toString());
     }
     if (response.headWritten() || response.closed()) {
@@ -133,9 +190,15 @@ public final class S3Handler implements Handler<HttpServerRequest> {
     response.headers().clear();
     if (S3Error.ENTITY_TOO_LARGE.matches(error) && !http.isEnded()) {
       response.putHeader("Connection", "close");
-      Vertx.currentContext().owner().setTimer(CLOSE_DELAY_MILLIS, unused -> http.connection().close());
+      Vertx.currentContext()
+          .owner()
+          .setTimer(CLOSE_DELAY_MILLIS, unused -> http.connection().close());
     }
-    Buffer document = new XmlWriter("Error").addElement("Code", error.getCode()).addElement("Message", String.valueOf(error.getMessage())).finishDocument();
+    Buffer document =
+        new XmlWriter("Error")
+            .addElement("Code", error.getCode())
+            .addElement("Message", String.valueOf(error.getMessage()))
+            .finishDocument();
     sendResponse(response, new Response(error.getStatus(), document));
     return error.getStatus();
   }

@@ -1,9 +1,6 @@
 package dev.stagewrite.store.s3;
 
-import java.time.Duration;
 import dev.stagewrite.store.backend.KeyValueStore;
-import org.slf4j.LoggerFactory;
-import java.util.function.Supplier;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -11,6 +8,9 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Serves the S3 API and the {@code /_admin} paths on one port, until Vert.x is closed. */
 public final class S3Server {
@@ -19,43 +19,69 @@ public final class S3Server {
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
   private volatile int port;
 
-
   private S3Server() {}
 
   /** Starts the server, and completes once the port is bound. */
-  public static Future<S3Server> start(Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
+  public static Future<S3Server> start(
+      Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
     S3Server server = new S3Server();
     FaultInjector faults = new FaultInjector(store);
     AdminHandler admin = new AdminHandler(options.adminToken(), store, registry, faults);
-    Supplier<Deployable> listener = () -> context -> {
-      S3Handler handler = new S3Handler(store, options, faults, registry);
-      return vertx.createHttpServer(createHttpOptions(options))
-          .exceptionHandler(unused -> registry.counter("stagewrite.s3.connection.failures").increment())
-          .requestHandler(request -> (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
-          // With a negative port, all event loops share one free port.
-          .listen(options.port() == 0 ? -1 : options.port(), options.host())
-          .onSuccess(bound -> server.port = bound.actualPort());
-    };
+    Supplier<Deployable> listener =
+        () ->
+            context -> {
+              S3Handler handler = new S3Handler(store, options, faults, registry);
+              return vertx
+                  .createHttpServer(createHttpOptions(options))
+                  .exceptionHandler(
+                      unused -> registry.counter("stagewrite.s3.connection.failures").increment())
+                  .requestHandler(
+                      request ->
+                          (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
+                  // With a negative port, all event loops share one free port.
+                  .listen(options.port() == 0 ? -1 : options.port(), options.host())
+                  .onSuccess(bound -> server.port = bound.actualPort());
+            };
     Uploads uploads = new Uploads(store);
-    vertx.setPeriodic(EXPIRY_INTERVAL.toMillis(), unused -> uploads.expireUploads(System.currentTimeMillis())
-        .onFailure(cause -> LoggerFactory.getLogger(S3Server.class).warn("Cannot expire abandoned uploads: {}", cause.toString())));
-    int eventLoopCount = Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
-    return vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount)).map(server);
+    vertx.setPeriodic(
+        EXPIRY_INTERVAL.toMillis(),
+        unused ->
+            uploads
+                .expireUploads(System.currentTimeMillis())
+                .onFailure(
+                    cause ->
+                        LoggerFactory.getLogger(S3Server.class)
+                            .warn("Cannot expire abandoned uploads: {}", cause.toString())));
+    int eventLoopCount =
+        Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
+    return vertx
+        .deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
+        .map(server);
   }
 
   private static HttpServerOptions createHttpOptions(S3ServerOptions options) {
-    HttpServerOptions httpOptions = new HttpServerOptions()
-        .setHandle100ContinueAutomatically(true)
-        .setHttp2ClearTextEnabled(false)
-        .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
-        .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
-        .setMaxHeaderSize(Limits.HEADER_BYTES)
-        .setMaxChunkSize(1 << 20);
+    HttpServerOptions httpOptions =
+        new HttpServerOptions()
+            .setHandle100ContinueAutomatically(true)
+            .setHttp2ClearTextEnabled(false)
+            .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+            .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(Limits.HEADER_BYTES)
+            .setMaxChunkSize(1 << 20);
     S3ServerOptions.TlsFiles tls = options.tls();
-    return tls == null ? httpOptions : httpOptions.setSsl(true).setUseAlpn(false)
-        .setKeyCertOptions(new PemKeyCertOptions().setCertPath(tls.certificatePath()).setKeyPath(tls.keyPath()));
+    return tls == null
+        ? httpOptions
+        : httpOptions
+            .setSsl(true)
+            .setUseAlpn(false)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertPath(tls.certificatePath())
+                    .setKeyPath(tls.keyPath()));
   }
 
   /** Returns the bound port. */
-  public int getPort() { return port; }
+  public int getPort() {
+    return port;
+  }
 }

@@ -1,11 +1,11 @@
 package dev.stagewrite.store.s3;
 
-import java.util.ArrayList;
+import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.vertx.core.buffer.Buffer;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -24,10 +24,12 @@ record XmlDocument(Map<String, String> fields, List<Map<String, String>> items) 
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     XmlDocument document = new XmlDocument(new HashMap<>(), new ArrayList<>());
     try {
-      XMLStreamReader reader = factory.createXMLStreamReader(new ByteArrayInputStream(content.getBytes()));
+      XMLStreamReader reader =
+          factory.createXMLStreamReader(new ByteArrayInputStream(content.getBytes()));
       reader.nextTag();
       reader.require(XMLStreamConstants.START_ELEMENT, null, rootName);
-      while (reader.nextTag() == XMLStreamConstants.START_ELEMENT && document.items.size() <= maximumItemCount) {
+      while (reader.nextTag() == XMLStreamConstants.START_ELEMENT
+          && document.items.size() <= maximumItemCount) {
         if (reader.getLocalName().equals(itemName)) {
           Map<String, String> item = new HashMap<>();
           while (reader.nextTag() == XMLStreamConstants.START_ELEMENT) {
@@ -39,17 +41,21 @@ record XmlDocument(Map<String, String> fields, List<Map<String, String>> items) 
         }
       }
     } catch (XMLStreamException e) {
-      throw S3Error.MALFORMED_XML.createException("The body is not a valid " + rootName + " document: " + e.getMessage());
+      throw S3Error.MALFORMED_XML.createException(
+          "The body is not a valid " + rootName + " document: " + e.getMessage());
     }
     if (document.items.isEmpty() || document.items.size() > maximumItemCount) {
-      throw S3Error.MALFORMED_XML.createException(rootName + " must have 1 to " + maximumItemCount + " " + itemName + " elements");
+      throw S3Error.MALFORMED_XML.createException(
+          rootName + " must have 1 to " + maximumItemCount + " " + itemName + " elements");
     }
     return document;
   }
 
   static String getRequiredField(Map<String, String> item, String name) {
     String value = item.getOrDefault(name, "");
-    if (value.isEmpty()) { throw S3Error.MALFORMED_XML.createException("The element " + name + " is missing or empty"); }
+    if (value.isEmpty()) {
+      throw S3Error.MALFORMED_XML.createException("The element " + name + " is missing or empty");
+    }
     return value;
   }
 }

@@ -1,0 +1,120 @@
+package dev.stagewrite.store.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.store.backend.KeyValueStore;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.streams.WriteStream;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A backend in memory, whose futures complete in a later turn of the event loop. */
+final class InMemoryKeyValueStore implements KeyValueStore {
+  final NavigableMap<String, Entry> entries =
+      Collections.synchronizedNavigableMap(new TreeMap<>(Keys.ORDER));
+  final AtomicInteger openWriterCount = new AtomicInteger();
+  volatile boolean isReady = true;
+
+  private <T> Future<T> runLater(Supplier<T> action) {
+    return Future.future(
+        promise ->
+            Vertx.currentContext()
+                .runOnContext(
+                    unused -> {
+                      T result;
+                      synchronized (entries) {
+                        result = action.get();
+                      }
+                      promise.complete(result);
+                    }));
+  }
+
+  @Override
+  public Health getHealth() {
+    return new Health(isReady, 0, List.of(), 0);
+  }
+
+  @Override
+  public Future<Optional<Entry>> getEntry(String key) {
+    return runLater(() -> Optional.ofNullable(entries.get(key)));
+  }
+
+  @Override
+  public ValueWriter startWrite(String key, long sizeBytes) {
+    Buffer value = Buffer.buffer();
+    openWriterCount.incrementAndGet();
+    return new ValueWriter() {
+      @Override
+      public Future<Void> appendData(Buffer data) {
+        value.appendBuffer(data);
+        return runLater(() -> null);
+      }
+
+      @Override
+      public Future<Outcome> commitValue(
+          String etag, Map<String, String> attributes, Condition condition) {
+        assertThat((long) value.length()).isEqualTo(sizeBytes);
+        openWriterCount.decrementAndGet();
+        return runLater(
+            () -> {
+              Outcome outcome =
+                  condition.evaluate(entries.containsKey(key) ? entries.get(key).etag() : null);
+              if (outcome == Outcome.WRITTEN) {
+                entries.put(
+                    key,
+                    new Entry(
+                        key,
+                        sizeBytes,
+                        etag,
+                        System.currentTimeMillis(),
+                        attributes,
+                        value.getBytes()));
+              }
+              return outcome;
+            });
+      }
+
+      @Override
+      public void discardValue() {
+        openWriterCount.decrementAndGet();
+      }
+    };
+  }
+
+  @Override
+  public Future<Void> deleteKeys(List<String> keys) {
+    return runLater(
+        () -> {
+          keys.forEach(entries::remove);
+          return null;
+        });
+  }
+
+  @Override
+  public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+    return runLater(
+        () ->
+            entries.tailMap(startAfter, false).values().stream()
+                .filter(entry -> entry.key().startsWith(prefix))
+                .limit(limit)
+                .toList());
+  }
+
+  @Override
+  public Future<Void> sendValue(Entry entry, long offset, long length, WriteStream<Buffer> output) {
+    return output.end(
+        Buffer.buffer(Arrays.copyOfRange(entry.locator(), (int) offset, (int) (offset + length))));
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,118 @@
+package dev.stagewrite.store.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.Vertx;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Starts a server on an in-memory backend for each test, with an SDK client that does not retry.
+ */
+abstract class ServerFixture {
+  static final String BUCKET = "warehouse";
+  static final Map<String, String> VARIABLES =
+      Map.of(
+          "AWS_ACCESS_KEY_ID",
+          "writer",
+          "AWS_SECRET_ACCESS_KEY",
+          "writer-secret",
+          "STAGEWRITE_READER_ACCESS_KEY_ID",
+          "reader",
+          "STAGEWRITE_READER_SECRET_ACCESS_KEY",
+          "reader-secret",
+          "STAGEWRITE_TOKEN",
+          "token");
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  final Vertx vertx = Vertx.vertx();
+  final InMemoryKeyValueStore backend = new InMemoryKeyValueStore();
+  final URI endpoint = URI.create("http://127.0.0.1:" + startServer(VARIABLES));
+  final S3Client client =
+      buildClient("writer", "writer-secret")
+          .overrideConfiguration(
+              configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()))
+          .build();
+
+  int startServer(Map<String, String> variables) {
+    return S3Server.start(
+            vertx,
+            backend,
+            S3ServerOptions.fromVariables("127.0.0.1", 0, variables),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
+        .await()
+        .getPort();
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    vertx.close().await();
+    assertThat(backend.openWriterCount).hasValue(0);
+  }
+
+  S3ClientBuilder buildClient(String accessKey, String secretKey) {
+    return S3Client.builder()
+        .endpointOverride(endpoint)
+        .forcePathStyle(true)
+        .region(Region.US_EAST_1)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)));
+  }
+
+  String putText(String key, String text) {
+    return client
+        .putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromString(text))
+        .eTag();
+  }
+
+  String getText(String key) {
+    return client.getObjectAsBytes(request -> request.bucket(BUCKET).key(key)).asUtf8String();
+  }
+
+  HttpResponse<String> sendAdmin(String method, String path, String token, String body)
+      throws Exception {
+    return HTTP.send(
+        HttpRequest.newBuilder(endpoint.resolve("/_admin/" + path))
+            .header("Authorization", "Bearer " + token)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  void setFaults(String json) throws Exception {
+    assertThat(sendAdmin("PUT", "faults", "token", json).statusCode()).isEqualTo(200);
+  }
+
+  static byte[] generateBytes(int sizeBytes) {
+    byte[] content = new byte[sizeBytes];
+    new Random(sizeBytes).nextBytes(content);
+    return content;
+  }
+
+  static void assertError(int status, String code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            S3Exception.class,
+            e ->
+                assertThat(e.statusCode() + " " + e.awsErrorDetails().errorCode())
+                    .isEqualTo(status + " " + code));
+  }
+}
