@@ -1,0 +1,47 @@
+package dev.stagewrite.spark.task;
+import org.apache.spark.sql.types.Decimal;
+
+import java.nio.ByteBuffer;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.catalyst.InternalRow;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.StructLike;
+import org.apache.spark.sql.types.StructType;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+/** Presents a Spark row to Iceberg's partition transforms, in the table's column order. */
+final class RowStruct implements StructLike {
+  private final List<Types.NestedField> fields;
+  private final StructType sparkType;
+  private final int[] ordinals;
+  private InternalRow row = InternalRow.empty();
+
+  RowStruct(Types.StructType type, StructType sparkType) {
+    this.fields = type.fields();
+    this.sparkType = sparkType;
+    this.ordinals = fields.stream().mapToInt(field -> sparkType.fieldIndex(field.name())).toArray();
+  }
+
+  RowStruct wrapRow(InternalRow newRow) { row = newRow; return this; }
+
+  @Override public int size() { return ordinals.length; }
+
+  @Override public <T> @Nullable T get(int index, Class<T> javaClass) {
+    int ordinal = ordinals[index];
+    if (row.isNullAt(ordinal)) { return null; }
+    DataType valueType = sparkType.fields()[ordinal].dataType();
+    Type type = fields.get(index).type();
+    Object value = row.get(ordinal, valueType);
+    return javaClass.cast(switch (type.typeId()) {
+      case INTEGER -> Integer.valueOf(((Number) value).intValue());
+      case STRING -> value.toString();
+      case BINARY -> ByteBuffer.wrap(((byte[]) value).clone());
+      case DECIMAL -> ((Decimal) value).toJavaBigDecimal();
+      case STRUCT -> new RowStruct(type.asStructType(), (StructType) valueType).wrapRow((InternalRow) value);
+      default -> value;
+    });
+  }
+
+  @Override public <T> void set(int index, T value) { throw new UnsupportedOperationException("RowStruct is read-only"); }
+}
