@@ -10,6 +10,8 @@
   <description>The Spark DataSource V2 writer.</description>
 
   <properties>
+    <!-- The Parquet release that iceberg-parquet is built against. -->
+    <shaded-parquet.version>1.17.1</shaded-parquet.version>
     <spark.version>4.1.3</spark.version>
   </properties>
 
@@ -27,12 +29,12 @@
     <dependency>
       <groupId>org.apache.parquet</groupId>
       <artifactId>parquet-column</artifactId>
-      <version>${parquet.version}</version>
+      <version>${shaded-parquet.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId>
       <artifactId>parquet-hadoop</artifactId>
-      <version>${parquet.version}</version>
+      <version>${shaded-parquet.version}</version>
     </dependency>
     <!-- Without Spark's own dependencies, whose versions would otherwise replace the shaded ones. -->
     <dependency>
@@ -123,6 +125,18 @@
       <groupId>org.scala-lang</groupId>
       <artifactId>scala-library</artifactId>
       <version>2.13.17</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.esotericsoftware</groupId>
+      <artifactId>kryo-shaded</artifactId>
+      <version>4.0.3</version>
       <scope>provided</scope>
       <exclusions>
         <exclusion>
