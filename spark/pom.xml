@@ -245,6 +245,10 @@
                   <pattern>software.amazon</pattern>
                   <shadedPattern>dev.stagewrite.shaded.software.amazon</shadedPattern>
                 </relocation>
+                <relocation>
+                  <pattern>iceberg-build</pattern>
+                  <shadedPattern>stagewrite-iceberg-build</shadedPattern>
+                </relocation>
               </relocations>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

@@ -8,7 +8,6 @@ import java.util.List;
 import java.nio.file.Path;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
-import dev.stagewrite.cluster.worker.Worker;
 import org.apache.spark.deploy.master.Master$;
 import org.apache.spark.deploy.worker.Worker$;
 import org.apache.spark.rpc.RpcEnv;
