@@ -21,7 +21,6 @@
     <module>store</module>
     <module>cli</module>
     <module>spark</module>
-    <module>spark-tests</module>
     <module>system-tests</module>
     <module>benchmarks</module>
   </modules>

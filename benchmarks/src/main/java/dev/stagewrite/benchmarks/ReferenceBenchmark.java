@@ -1,78 +1,129 @@
 package dev.stagewrite.benchmarks;
-import java.sql.SQLException;
-import java.util.concurrent.FutureTask;
 
-import java.util.concurrent.Callable;
-import dev.stagewrite.cli.local.ClusterSize;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.stagewrite.cli.local.LocalCluster;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.benchmarks.reference.ReferenceQuery;
 import dev.stagewrite.benchmarks.reference.ReferenceRunner;
 import dev.stagewrite.benchmarks.reference.ResultChecker;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
-import java.util.stream.Stream;
 import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.cli.local.ClusterSize;
+import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
-/** Times the reference queries on a local multi-process cluster, alternating with the peers on the same CPUs, inputs and store. Every result is checked. */
-@Command(name = "reference", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: bin/benchmark reference --query invoice_lines --peers spark,comet")
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Times the reference queries on a local multi-process cluster, alternating with the peers on the
+ * same CPUs, inputs and store. Every result is checked.
+ */
+@Command(
+    name = "reference",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark reference --query invoice_lines --peers spark,comet")
 public final class ReferenceBenchmark implements Callable<Integer> {
   private static final double REPLAY_RATE = 0.04;
 
   @Option(names = "--query", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
   private List<ReferenceQuery> queries = List.of(ReferenceQuery.INVOICE_LINES);
-  @Option(names = "--peers", split = ",", description = "Any of spark, comet and connector (Spark with Stagewrite's writer), each with optional +SETTING=VALUE suffixes. They are fetched from Maven Central.")
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      description =
+          "Any of spark, comet and connector (Spark with Stagewrite's writer), each with optional +SETTING=VALUE suffixes. They are fetched from Maven Central.")
   private List<String> peerDescriptions = List.of();
+
   @Option(names = "--peers-only", description = "Do not time the Stagewrite cluster.")
   private boolean isPeersOnly;
+
   @Option(names = "--local", description = "Read and write local files instead of the store.")
   private boolean isLocal;
+
   @Option(names = "--data", description = "Where generated inputs are cached.")
   private Path dataDirectory = Path.of(".cache/reference");
+
   @Option(names = "--files", description = "Input files of 160 MB.")
   private int fileCount = 32;
+
   @Option(names = "--stores", description = "Store nodes.")
   private int storeCount = 3;
+
   @Option(names = "--runs", description = "Timed runs, after one warm-up run.")
   private int runCount = 3;
-  @Option(names = "--worker-cpus", description = "The CPUs of the worker and of each peer, in taskset's list form.")
+
+  @Option(
+      names = "--worker-cpus",
+      description = "The CPUs of the worker and of each peer, in taskset's list form.")
   private String workerCpus = "0-7";
+
   @Option(names = "--slots", description = "The worker's slots.")
   private int slotCount = 8;
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new ReferenceBenchmark()).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new ReferenceBenchmark()).execute(arguments));
+  }
 
-  @Override public Integer call() throws IOException, InterruptedException, SQLException {
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
     // Beside the cache, because hard links cannot cross file systems.
-    Path directory = Files.createTempDirectory(Files.createDirectories(dataDirectory).toRealPath().getParent(), "stagewrite-benchmark-");
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(dataDirectory).toRealPath().getParent(),
+            "stagewrite-benchmark-");
     Map<String, SparkPeer> peers = new LinkedHashMap<>();
-    try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), new ClusterSize(isLocal ? 1 : storeCount, 1, 1, slotCount))) {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            new ClusterSize(isLocal ? 1 : storeCount, 1, 1, slotCount))) {
       restartWorkerOnCpus(cluster);
-      for (String description : peerDescriptions) { peers.put(description, new SparkPeer(description, workerCpus, cluster.getVariables(), directory)); }
+      for (String description : peerDescriptions) {
+        peers.put(
+            description, new SparkPeer(description, workerCpus, cluster.getVariables(), directory));
+      }
       Environment environment = Environment.fromVariables(cluster.getVariables());
       Location root = isLocal ? Location.of(directory) : Location.parse("s3://warehouse/benchmark");
       Location localInputs = Location.of(directory.resolve("input"));
       loadInputs(environment, localInputs, root.resolve("input"));
       for (ReferenceQuery query : queries) {
-        System.out.printf("query %s, %d files, %s%n", query, fileCount, isLocal ? "local files" : storeCount + " store nodes");
-        ReferenceRunner runner = new ReferenceRunner(cluster, environment, query, root, new ResultChecker(environment, localInputs.toPath(), query.readSql(), directory.resolve("check")));
+        System.out.printf(
+            "query %s, %d files, %s%n",
+            query, fileCount, isLocal ? "local files" : storeCount + " store nodes");
+        ReferenceRunner runner =
+            new ReferenceRunner(
+                cluster,
+                environment,
+                query,
+                root,
+                new ResultChecker(
+                    environment,
+                    localInputs.toPath(),
+                    query.readSql(),
+                    directory.resolve("check")));
         for (int runIndex = 0; runIndex <= runCount; runIndex++) {
-          if (!isPeersOnly) { runner.timeCluster(runIndex, REPLAY_RATE); }
-          for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) { runner.timePeer(runIndex, peer.getKey(), peer.getValue()); }
+          if (!isPeersOnly) {
+            runner.timeCluster(runIndex, REPLAY_RATE);
+          }
+          for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) {
+            runner.timePeer(runIndex, peer.getKey(), peer.getValue());
+          }
         }
         runner.printSummary();
       }
@@ -83,28 +134,75 @@ public final class ReferenceBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  /** Links the first {@code fileCount} cached files below {@code localInputs}, and uploads them unless the benchmark is local. */
-  private void loadInputs(Environment environment, Location localInputs, Location inputs) throws IOException {
+  /**
+   * Links the first {@code fileCount} cached files below {@code localInputs}, and uploads them
+   * unless the benchmark is local.
+   */
+  private void loadInputs(Environment environment, Location localInputs, Location inputs)
+      throws IOException {
     Location cache = Location.of(dataDirectory);
     Workload.generateInputs(environment, cache, fileCount, Workload.REFERENCE_ROWS_PER_FILE);
-    List<String> names = Stream.concat(Stream.of("rates.parquet"), IntStream.range(0, fileCount).mapToObj(index -> cache.relativize(Workload.getEventsFile(cache, index)).orElseThrow())).toList();
+    List<String> names =
+        Stream.concat(
+                Stream.of("rates.parquet"),
+                IntStream.range(0, fileCount)
+                    .mapToObj(
+                        index ->
+                            cache.relativize(Workload.getEventsFile(cache, index)).orElseThrow()))
+            .toList();
     Files.createDirectories(localInputs.resolve("events").toPath());
-    for (String name : names) { Files.createLink(localInputs.resolve(name).toPath(), cache.resolve(name).toPath()); }
+    for (String name : names) {
+      Files.createLink(localInputs.resolve(name).toPath(), cache.resolve(name).toPath());
+    }
     if (!isLocal) {
-      environment.parallelism().withLimit(4).forEach(names, name -> environment.store().putObject(inputs.resolve(name), Payload.ofFile(cache.resolve(name).toPath()), WriteCondition.NONE));
+      environment
+          .parallelism()
+          .withLimit(4)
+          .forEach(
+              names,
+              name ->
+                  environment
+                      .store()
+                      .putObject(
+                          inputs.resolve(name),
+                          Payload.ofFile(cache.resolve(name).toPath()),
+                          WriteCondition.NONE));
     }
   }
 
-  /** A process inherits the CPUs of the thread that starts it, so the worker sizes its thread pools for them. */
+  /**
+   * A process inherits the CPUs of the thread that starts it, so the worker sizes its thread pools
+   * for them.
+   */
   private void restartWorkerOnCpus(LocalCluster cluster) throws IOException {
-    cluster.getNodes().stream().filter(node -> node.role().equals("worker")).flatMap(node -> node.findProcess().stream()).forEach(process -> { process.destroyForcibly(); process.onExit().join(); });
-    FutureTask<Boolean> restart = new FutureTask<>(() -> {
-      String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
-      if (new ProcessBuilder("taskset", "-p", "-c", workerCpus, threadId).redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) { throw new IOException("taskset refused --worker-cpus " + workerCpus); }
-      cluster.startMissingNodes();
-      return true;
-    });
+    cluster.getNodes().stream()
+        .filter(node -> node.role().equals("worker"))
+        .flatMap(node -> node.findProcess().stream())
+        .forEach(
+            process -> {
+              process.destroyForcibly();
+              process.onExit().join();
+            });
+    FutureTask<Boolean> restart =
+        new FutureTask<>(
+            () -> {
+              String threadId =
+                  Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+              if (new ProcessBuilder("taskset", "-p", "-c", workerCpus, threadId)
+                      .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                      .start()
+                      .waitFor()
+                  != 0) {
+                throw new IOException("taskset refused --worker-cpus " + workerCpus);
+              }
+              cluster.startMissingNodes();
+              return true;
+            });
     new Thread(restart).start();
-    try { restart.get(); } catch (ExecutionException | InterruptedException e) { throw new IOException("The worker did not restart", e); }
+    try {
+      restart.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IOException("The worker did not restart", e);
+    }
   }
 }

@@ -1,52 +1,90 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.benchmarks.reference.SparkPeer;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
+import dev.stagewrite.query.engine.Engine;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import dev.stagewrite.benchmarks.reference.SparkPeer;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadata;
-/** Measures Spark's live heap in a write of many tasks, each with one row of 14 columns, to local files. */
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures Spark's live heap in a write of many tasks, each with one row of 14 columns, to local
+ * files.
+ */
 @Command(name = "spark-driver-memory", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class SparkDriverMemoryBenchmark implements Callable<Integer> {
   @Option(names = "--tasks", description = "Tasks of the write stage.")
   private int taskCount = 250_000;
-  @Option(names = "--peers", split = ",", description = "noop is Spark without a writer; spark is Iceberg's writer.")
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      description = "noop is Spark without a writer; spark is Iceberg's writer.")
   private List<String> peerDescriptions = List.of("noop", "connector", "spark");
+
   @Option(names = "--cpus", description = "The CPUs of Spark, in taskset's list form.")
   private String cpus = "0-" + (Runtime.getRuntime().availableProcessors() - 1);
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new SparkDriverMemoryBenchmark()).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SparkDriverMemoryBenchmark()).execute(arguments));
+  }
 
-  @Override public Integer call() throws IOException, InterruptedException {
-    String columns = IntStream.range(0, 7).mapToObj(index -> "id + " + index + " AS number_" + index + ", md5(STRING(id + " + index + ")) AS text_" + index).collect(Collectors.joining(", "));
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String columns =
+        IntStream.range(0, 7)
+            .mapToObj(
+                index ->
+                    "id + "
+                        + index
+                        + " AS number_"
+                        + index
+                        + ", md5(STRING(id + "
+                        + index
+                        + ")) AS text_"
+                        + index)
+            .collect(Collectors.joining(", "));
     String sql = "SELECT " + columns + " FROM range(0, " + taskCount + ", 1, " + taskCount + ")";
     for (String description : peerDescriptions) {
       Path directory = Files.createTempDirectory("stagewrite-benchmark-");
       try (SparkPeer peer = new SparkPeer(description, cpus, Map.of(), directory)) {
         Location table = Location.of(directory.resolve("table"));
-        SparkPeer.Result result = peer.runWrite(sql, Map.of(), List.of(), table, /* isHeapSampled= */ true);
-        if (!description.startsWith("noop")) { checkRowCount(result.readMetadata(Environment.fromVariables(Map.of()), table)); }
-        System.out.printf(Locale.ROOT, "%s: %d tasks, peak live heap=%d MB, wall=%.0f s including the forced collections%n", description, taskCount, result.peakLiveHeapBytes() / 1_000_000, result.wallSeconds());
-      } finally { Engine.deleteRecursively(directory); }
+        SparkPeer.Result result =
+            peer.runWrite(sql, Map.of(), List.of(), table, /* isHeapSampled= */ true);
+        if (!description.startsWith("noop")) {
+          checkRowCount(result.readMetadata(Environment.fromVariables(Map.of()), table));
+        }
+        System.out.printf(
+            Locale.ROOT,
+            "%s: %d tasks, peak live heap=%d MB, wall=%.0f s including the forced collections%n",
+            description,
+            taskCount,
+            result.peakLiveHeapBytes() / 1_000_000,
+            result.wallSeconds());
+      } finally {
+        Engine.deleteRecursively(directory);
+      }
     }
     return 0;
   }
 
   private void checkRowCount(TableMetadata metadata) {
     String rowCount = metadata.currentSnapshot().summary().get("total-records");
-    if (!String.valueOf(taskCount).equals(rowCount)) { throw new IllegalStateException("The table has rowCount=" + rowCount + "; expected " + taskCount); }
+    if (!String.valueOf(taskCount).equals(rowCount)) {
+      throw new IllegalStateException(
+          "The table has rowCount=" + rowCount + "; expected " + taskCount);
+    }
   }
 }

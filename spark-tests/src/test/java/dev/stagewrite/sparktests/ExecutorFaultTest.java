@@ -1,40 +1,42 @@
 package dev.stagewrite.sparktests;
-import scala.jdk.javaapi.CollectionConverters;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.Dataset;
-import java.time.Duration;
-import java.io.File;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.apache.spark.sql.Row;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.sql.SparkSession;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeoutException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.stagewrite.sparktests.TaskFaults.addFault;
+import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
+import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
+import static dev.stagewrite.sparktests.TestSessions.countFiles;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
-import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
-import static dev.stagewrite.sparktests.TestSessions.countFiles;
 import static dev.stagewrite.sparktests.TestSessions.waitUntil;
-import static dev.stagewrite.sparktests.TaskFaults.addFault;
-import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.TaskCompletionListener;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import scala.jdk.javaapi.CollectionConverters;
+
 /** Compares the published rows with the query's after faults in executor processes. */
 final class ExecutorFaultTest {
   private static final int ROW_COUNT = 2000;
@@ -44,36 +46,62 @@ final class ExecutorFaultTest {
   @TempDir private Path table;
   @TempDir private Path markerDirectory;
 
-  @BeforeAll static void startCluster(@TempDir Path directory) throws IOException { cluster = new StandaloneCluster(directory); }
-  @AfterAll static void stopCluster() { cluster.close(); }
-  @BeforeEach void createSession() { spark = cluster.getSession().newSession(); cluster.prepareStages(false); }
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new StandaloneCluster(directory);
+  }
 
-  @Test void publishesOneOfTwoSpeculativeAttempts() {
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createSession() {
+    spark = cluster.getSession().newSession();
+    cluster.prepareStages(false);
+  }
+
+  @Test
+  void publishesOneOfTwoSpeculativeAttempts() {
     cluster.prepareStages(true);
     String location = table.toString();
     String marker = getMarker("second-attempt");
     // Both attempts of partition 0 stage, and neither reports before both have uploaded.
-    writeRows(addFault(createRows(), context -> {
-      if (context.partitionId() == 0) {
-        if (context.attemptNumber() > 0) { claimMarker(marker); }
-        waitUntil(() -> new File(marker).exists());
-        context.addTaskCompletionListener((TaskCompletionListener) ended -> waitUntil(() -> countFiles(Path.of(location), "0-.*parquet") >= 2));
-      }
-    }));
+    writeRows(
+        addFault(
+            createRows(),
+            context -> {
+              if (context.partitionId() == 0) {
+                if (context.attemptNumber() > 0) {
+                  claimMarker(marker);
+                }
+                waitUntil(() -> new File(marker).exists());
+                context.addTaskCompletionListener(
+                    (TaskCompletionListener)
+                        ended ->
+                            waitUntil(() -> countFiles(Path.of(location), "0-.*parquet") >= 2));
+              }
+            }));
     assertThat(countFiles(table, "0-.*parquet")).isEqualTo(2);
     assertAllRowsArePublished();
   }
 
-  @Test void ignoresAZombieThatStagesAfterTheCommit() throws IOException {
+  @Test
+  void ignoresAZombieThatStagesAfterTheCommit() throws IOException {
     cluster.prepareStages(true);
     String releaseMarker = getMarker("release");
     String endMarker = getMarker("end");
-    writeRows(addFault(createRows(), context -> {
-      if (context.partitionId() == 0 && context.attemptNumber() == 0) {
-        waitUntil(() -> new File(releaseMarker).exists());
-        context.addTaskCompletionListener((TaskCompletionListener) ended -> new File(endMarker).mkdir());
-      }
-    }));
+    writeRows(
+        addFault(
+            createRows(),
+            context -> {
+              if (context.partitionId() == 0 && context.attemptNumber() == 0) {
+                waitUntil(() -> new File(releaseMarker).exists());
+                context.addTaskCompletionListener(
+                    (TaskCompletionListener) ended -> new File(endMarker).mkdir());
+              }
+            }));
     String pointer = readPointer(table);
     assertThat(countFiles(table, "0-.*parquet")).isEqualTo(1);
     claimMarker(releaseMarker);
@@ -83,71 +111,121 @@ final class ExecutorFaultTest {
     assertAllRowsArePublished();
   }
 
-  @Test void publishesEachRowOnceAfterAnExecutorDiesBetweenStagingAndReporting() {
+  @Test
+  void publishesEachRowOnceAfterAnExecutorDiesBetweenStagingAndReporting() {
     String marker = getMarker("halted");
-    writeRows(addFault(createRows(), context -> {
-      if (context.partitionId() == 0 && claimMarker(marker)) {
-        context.addTaskCompletionListener((TaskCompletionListener) ended -> Runtime.getRuntime().halt(137));
-      }
-    }));
+    writeRows(
+        addFault(
+            createRows(),
+            context -> {
+              if (context.partitionId() == 0 && claimMarker(marker)) {
+                context.addTaskCompletionListener(
+                    (TaskCompletionListener) ended -> Runtime.getRuntime().halt(137));
+              }
+            }));
     assertThat(countFiles(table, "0-.*parquet")).isEqualTo(2);
     assertAllRowsArePublished();
   }
 
-  @Test void recoversFromAFetchFailureAfterADeterministicRepartition() {
+  @Test
+  void recoversFromAFetchFailureAfterADeterministicRepartition() {
     writeRows(addFetchFailure(functions.col("id"), "write"));
     assertThat(countFiles(table.resolve("_jobs"), "0-[0-9a-f-]{36}-[1-9]")).isEqualTo(1);
     assertAllRowsArePublished();
   }
 
-  @Test void publishesNoMixAfterAFetchFailureInARandomRepartition() {
-    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write"))).hasMessageContaining("indeterminate output");
+  @Test
+  void publishesNoMixAfterAFetchFailureInARandomRepartition() {
+    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write")))
+        .hasMessageContaining("indeterminate output");
     assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
     writeRows(createRows().repartition(PARTITION_COUNT, createRandomKey()));
     assertAllRowsArePublished();
   }
 
-  @Test void refusesTwoStageAttemptsIfTheUserDisabledShuffleChecksums() {
+  @Test
+  void refusesTwoStageAttemptsIfTheUserDisabledShuffleChecksums() {
     spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", false);
     spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", false);
     // The control: under the same fault, Spark itself returns wrong rows.
-    assertThat(collectSortedJson(addFetchFailure(createRandomKey(), "control"))).isNotEqualTo(collectSortedJson(createRows()));
-    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write"))).hasStackTraceContaining("has results of stage attempts 0 and ");
+    assertThat(collectSortedJson(addFetchFailure(createRandomKey(), "control")))
+        .isNotEqualTo(collectSortedJson(createRows()));
+    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write")))
+        .hasStackTraceContaining("has results of stage attempts 0 and ");
     assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
   }
 
-  /** Deletes one executor's shuffle files once Spark has accepted every partition but the first, whose retry then cannot fetch. */
+  /**
+   * Deletes one executor's shuffle files once Spark has accepted every partition but the first,
+   * whose retry then cannot fetch.
+   */
   private Dataset<Row> addFetchFailure(Column key, String name) {
     String acceptedMarker = getMarker(name + "-accepted");
     String deletedMarker = getMarker(name + "-deleted");
     AtomicInteger resultCount = new AtomicInteger();
     drainListenerEvents();
-    spark.sparkContext().addSparkListener(new SparkListener() {
-      @Override public void onTaskEnd(SparkListenerTaskEnd event) {
-        if (event.taskType().equals("ResultTask") && event.taskInfo().successful() && resultCount.incrementAndGet() == PARTITION_COUNT - 1) { new File(acceptedMarker).mkdir(); }
-      }
-    });
-    return addFault(createRows().repartition(PARTITION_COUNT, key), context -> {
-      if (context.partitionId() == 0 && claimMarker(deletedMarker)) {
-        waitUntil(() -> new File(acceptedMarker).exists());
-        for (File file : CollectionConverters.asJava(SparkEnv.get().blockManager().diskBlockManager().getAllFiles())) {
-          if (file.getName().startsWith("shuffle_")) { Files.deleteIfExists(file.toPath()); }
-        }
-        throw new IOException("The shuffle files were deleted");
-      }
-    });
+    spark
+        .sparkContext()
+        .addSparkListener(
+            new SparkListener() {
+              @Override
+              public void onTaskEnd(SparkListenerTaskEnd event) {
+                if (event.taskType().equals("ResultTask")
+                    && event.taskInfo().successful()
+                    && resultCount.incrementAndGet() == PARTITION_COUNT - 1) {
+                  new File(acceptedMarker).mkdir();
+                }
+              }
+            });
+    return addFault(
+        createRows().repartition(PARTITION_COUNT, key),
+        context -> {
+          if (context.partitionId() == 0 && claimMarker(deletedMarker)) {
+            waitUntil(() -> new File(acceptedMarker).exists());
+            for (File file :
+                CollectionConverters.asJava(
+                    SparkEnv.get().blockManager().diskBlockManager().getAllFiles())) {
+              if (file.getName().startsWith("shuffle_")) {
+                Files.deleteIfExists(file.toPath());
+              }
+            }
+            throw new IOException("The shuffle files were deleted");
+          }
+        });
   }
 
   private void drainListenerEvents() {
-    try { spark.sparkContext().listenerBus().waitUntilEmpty(Duration.ofMinutes(5).toMillis()); } catch (TimeoutException e) { throw new AssertionError(e); }
+    try {
+      spark.sparkContext().listenerBus().waitUntilEmpty(Duration.ofMinutes(5).toMillis());
+    } catch (TimeoutException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static Column createRandomKey() {
-    return functions.udf((UDF0<Long>) () -> ThreadLocalRandom.current().nextLong(), DataTypes.LongType).asNondeterministic().apply();
+    return functions
+        .udf((UDF0<Long>) () -> ThreadLocalRandom.current().nextLong(), DataTypes.LongType)
+        .asNondeterministic()
+        .apply();
   }
 
-  private Dataset<Row> createRows() { return spark.range(0, ROW_COUNT, 1, PARTITION_COUNT).selectExpr("id", "md5(STRING(id)) AS digest"); }
-  private String getMarker(String name) { return markerDirectory.resolve(name).toString(); }
-  private void writeRows(Dataset<Row> rows) { createWriter(rows, "append").option("job-id", "nightly").save(table.toString()); }
-  private void assertAllRowsArePublished() { assertThat(collectSortedJson(readTable(spark, table))).hasSize(ROW_COUNT).isEqualTo(collectSortedJson(createRows())); }
+  private Dataset<Row> createRows() {
+    return spark
+        .range(0, ROW_COUNT, 1, PARTITION_COUNT)
+        .selectExpr("id", "md5(STRING(id)) AS digest");
+  }
+
+  private String getMarker(String name) {
+    return markerDirectory.resolve(name).toString();
+  }
+
+  private void writeRows(Dataset<Row> rows) {
+    createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
+  }
+
+  private void assertAllRowsArePublished() {
+    assertThat(collectSortedJson(readTable(spark, table)))
+        .hasSize(ROW_COUNT)
+        .isEqualTo(collectSortedJson(createRows()));
+  }
 }

@@ -1,61 +1,95 @@
 package dev.stagewrite.sparktests;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.spark.sql.DataFrameWriter;
 
-import java.util.function.BooleanSupplier;
-import org.apache.spark.sql.Dataset;
-import java.time.Duration;
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+
 /** Creates Spark sessions, and reads tables with Iceberg's own Spark runtime. */
 final class TestSessions {
   private TestSessions() {}
 
   static SparkSession.Builder configureSession(String master, Path directory) {
-    return SparkSession.builder().master(master).config("spark.ui.enabled", false).config("spark.driver.host", "127.0.0.1").config("spark.sql.shuffle.partitions", 2)
-        .config("spark.sql.session.timeZone", "UTC").config("spark.sql.datetime.java8API.enabled", true)
-        .config("spark.local.dir", directory.resolve("spark-local").toString()).config("spark.sql.warehouse.dir", directory.resolve("spark-warehouse").toString())
-        .config("spark.sql.catalog.default_iceberg", "org.apache.iceberg.spark.SparkCatalog").config("spark.sql.catalog.default_iceberg.type", "hadoop")
-        .config("spark.sql.catalog.default_iceberg.warehouse", directory.resolve("iceberg-warehouse").toString());
+    return SparkSession.builder()
+        .master(master)
+        .config("spark.ui.enabled", false)
+        .config("spark.driver.host", "127.0.0.1")
+        .config("spark.sql.shuffle.partitions", 2)
+        .config("spark.sql.session.timeZone", "UTC")
+        .config("spark.sql.datetime.java8API.enabled", true)
+        .config("spark.local.dir", directory.resolve("spark-local").toString())
+        .config("spark.sql.warehouse.dir", directory.resolve("spark-warehouse").toString())
+        .config("spark.sql.catalog.default_iceberg", "org.apache.iceberg.spark.SparkCatalog")
+        .config("spark.sql.catalog.default_iceberg.type", "hadoop")
+        .config(
+            "spark.sql.catalog.default_iceberg.warehouse",
+            directory.resolve("iceberg-warehouse").toString());
   }
 
-  static DataFrameWriter<Row> createWriter(Dataset<Row> rows, String mode) { return rows.write().format("stagewrite").mode(mode); }
+  static DataFrameWriter<Row> createWriter(Dataset<Row> rows, String mode) {
+    return rows.write().format("stagewrite").mode(mode);
+  }
 
   static String readPointer(Path table) {
-    try { return Files.readString(table.resolve("metadata/version-hint.text")); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      return Files.readString(table.resolve("metadata/version-hint.text"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  static Dataset<Row> readTable(SparkSession spark, Path table) { return spark.read().format("iceberg").load(getMetadataFile(table)); }
+  static Dataset<Row> readTable(SparkSession spark, Path table) {
+    return spark.read().format("iceberg").load(getMetadataFile(table));
+  }
 
   /** Reads one of Iceberg's metadata tables, such as {@code files}. */
-  static Dataset<Row> readMetadataTable(SparkSession spark, Path table, String name) { return spark.read().format("iceberg").load(getMetadataFile(table) + "#" + name); }
+  static Dataset<Row> readMetadataTable(SparkSession spark, Path table, String name) {
+    return spark.read().format("iceberg").load(getMetadataFile(table) + "#" + name);
+  }
 
-  static List<String> collectSortedJson(Dataset<Row> rows) { return rows.toJSON().collectAsList().stream().sorted().toList(); }
+  static List<String> collectSortedJson(Dataset<Row> rows) {
+    return rows.toJSON().collectAsList().stream().sorted().toList();
+  }
 
   /** Counts the files below {@code directory} whose names match {@code pattern}. */
   static long countFiles(Path directory, String pattern) {
     File[] children = directory.toFile().listFiles();
-    return children == null ? 0 : Stream.of(children).mapToLong(child -> child.isDirectory() ? countFiles(child.toPath(), pattern) : child.getName().matches(pattern) ? 1 : 0).sum();
+    return children == null
+        ? 0
+        : Stream.of(children)
+            .mapToLong(
+                child ->
+                    child.isDirectory()
+                        ? countFiles(child.toPath(), pattern)
+                        : child.getName().matches(pattern) ? 1 : 0)
+            .sum();
   }
 
   /** Waits even if the thread is interrupted, as a task that cannot be killed does. */
   static void waitUntil(BooleanSupplier condition) {
     Instant deadline = Instant.now().plus(Duration.ofMinutes(5));
     while (!condition.getAsBoolean()) {
-      if (Instant.now().isAfter(deadline)) { throw new AssertionError("The condition did not hold within 5 minutes"); }
+      if (Instant.now().isAfter(deadline)) {
+        throw new AssertionError("The condition did not hold within 5 minutes");
+      }
       LockSupport.parkNanos(20_000_000);
       Thread.interrupted();
     }
     Thread.interrupted();
   }
 
-  private static String getMetadataFile(Path table) { return table.resolve("metadata/" + readPointer(table) + ".metadata.json").toString(); }
+  private static String getMetadataFile(Path table) {
+    return table.resolve("metadata/" + readPointer(table) + ".metadata.json").toString();
+  }
 }

@@ -1,37 +1,71 @@
 package dev.stagewrite.spark;
 
-import java.util.Collections;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.Json;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import dev.stagewrite.core.job.SchemaAssigner;
-import org.apache.spark.sql.types.StructType;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
-import dev.stagewrite.core.job.WriteMode;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.spark.sql.types.StructType;
+
 /**
  * What one write asks of the table.
  *
  * @param initialHead the table's head before the query started
  */
-record JobRequest(Table table, WriteOptions options, WriteMode mode, StructType schema, Optional<TableHead> initialHead) {
-  /** Returns the version on which the job commits. The plan's may be later, since it is written after the shuffle stages. */
+record JobRequest(
+    Table table,
+    WriteOptions options,
+    WriteMode mode,
+    StructType schema,
+    Optional<TableHead> initialHead) {
+  /**
+   * Returns the version on which the job commits. The plan's may be later, since it is written
+   * after the shuffle stages.
+   */
   long getBaseVersion() {
-    return Objects.requireNonNullElse(options.baseVersion(), initialHead.map(TableHead::getCurrentVersion).orElse(0L));
+    return Objects.requireNonNullElse(
+        options.baseVersion(), initialHead.map(TableHead::getCurrentVersion).orElse(0L));
   }
 
   TableDefinition assignDefinition(Optional<TableHead> head) {
-    return SchemaAssigner.assignDefinition(SparkTypes.toSchema(schema), options.partitionBy(), mode, head);
+    return SchemaAssigner.assignDefinition(
+        SparkTypes.toSchema(schema), options.partitionBy(), mode, head);
   }
 
-  /** Opens the job with one batch for each Spark partition, or returns the outcome of an ended job. */
+  /**
+   * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
+   */
   JobOpener.OpenedJob openJob(int partitionCount) {
-    Map<String, String> storedOptions = Map.of("producer", "spark", "mode", mode.getOptionValue(), "partitionBy", String.join(",", options.partitionBy()), "columns", schema.catalogString());
-    return new JobOpener(table).openJob(options.jobId(), storedOptions,
-        head -> new JobDefinition(mode, assignDefinition(head), /* readsTable= */ options.baseVersion() != null, /* isDeterministic= */ false, 0, Json.MAPPER.createObjectNode().put("type", "spark"), Collections.nCopies(partitionCount, Map.of()), Map.of()));
+    Map<String, String> storedOptions =
+        Map.of(
+            "producer",
+            "spark",
+            "mode",
+            mode.getOptionValue(),
+            "partitionBy",
+            String.join(",", options.partitionBy()),
+            "columns",
+            schema.catalogString());
+    return new JobOpener(table)
+        .openJob(
+            options.jobId(),
+            storedOptions,
+            head ->
+                new JobDefinition(
+                    mode,
+                    assignDefinition(head),
+                    /* readsTable= */ options.baseVersion() != null,
+                    /* isDeterministic= */ false,
+                    0,
+                    Json.MAPPER.createObjectNode().put("type", "spark"),
+                    Collections.nCopies(partitionCount, Map.of()),
+                    Map.of()));
   }
 }

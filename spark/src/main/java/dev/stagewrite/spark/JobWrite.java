@@ -1,35 +1,39 @@
 package dev.stagewrite.spark;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
-import org.apache.spark.sql.connector.write.BatchWrite;
-import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.commit.Committer;
-import org.apache.spark.sql.connector.write.DataWriterFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.Json;
-import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.core.Parallelism;
-import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.spark.task.TaskResult;
 import dev.stagewrite.spark.task.TaskWriterFactory;
-import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Locale;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * The driver's side of one write. It is the only committer of its plan, and accepts for each partition the generation of the task result that Spark accepted.
+ * The driver's side of one write. It is the only committer of its plan, and accepts for each
+ * partition the generation of the task result that Spark accepted.
  *
- * <p>Spark keeps every task result until the commit, so a result holds only two integers. The records are read from the store and encoded into manifests while the stage runs.
+ * <p>Spark keeps every task result until the commit, so a result holds only two integers. The
+ * records are read from the store and encoded into manifests while the stage runs.
  */
 final class JobWrite implements BatchWrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobWrite.class);
@@ -38,7 +42,9 @@ final class JobWrite implements BatchWrite {
   private final StageAttemptGuard guard;
   private final String jobId;
   private final String writeId = UUID.randomUUID().toString();
-  private final ExecutorService collectorPool = Executors.newFixedThreadPool(COLLECTOR_THREAD_COUNT, Parallelism.createThreadFactory("stagewrite-collector"));
+  private final ExecutorService collectorPool =
+      Executors.newFixedThreadPool(
+          COLLECTOR_THREAD_COUNT, Parallelism.createThreadFactory("stagewrite-collector"));
   private volatile @Nullable RunningJob runningJob;
 
   /** {@code stageAttempts} holds the accepted attempt of each partition. */
@@ -50,24 +56,53 @@ final class JobWrite implements BatchWrite {
     this.jobId = request.options().jobId();
   }
 
-  @Override public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
+  @Override
+  public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
     JobOpener.OpenedJob openedJob = request.openJob(info.numPartitions());
     Job job = openedJob.job();
     if (job == null) {
-      throw StagewriteException.of(ErrorCode.CONFLICT, "Job '%s' was committed as version %d by another driver while this query ran. This write published nothing", jobId, Committer.getOutcome(jobId, openedJob.state()).version());
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Job '%s' was committed as version %d by another driver while this query ran. This write published nothing",
+          jobId,
+          Committer.getOutcome(jobId, openedJob.state()).version());
     }
     AtomicIntegerArray stageAttempts = new AtomicIntegerArray(info.numPartitions());
-    runningJob = new RunningJob(job, new Committer(job, index -> TaskResult.formatGeneration(writeId, stageAttempts.get(index))), stageAttempts);
-    LOGGER.info("job={} table={} mode={} batchCount={} is open", jobId, request.table().getLocation(), request.mode().getOptionValue(), info.numPartitions());
+    runningJob =
+        new RunningJob(
+            job,
+            new Committer(
+                job, index -> TaskResult.formatGeneration(writeId, stageAttempts.get(index))),
+            stageAttempts);
+    LOGGER.info(
+        "job={} table={} mode={} batchCount={} is open",
+        jobId,
+        request.table().getLocation(),
+        request.mode().getOptionValue(),
+        info.numPartitions());
     WriteOptions options = request.options();
-    return new TaskWriterFactory(options.store(), options.location().uri(), jobId, new String(Json.encodeValue(openedJob.state()), UTF_8), writeId, request.schema(), options.targetFileSizeBytes());
+    return new TaskWriterFactory(
+        options.store(),
+        options.location().uri(),
+        jobId,
+        new String(Json.encodeValue(openedJob.state()), UTF_8),
+        writeId,
+        request.schema(),
+        options.targetFileSizeBytes());
   }
 
-  /** Spark's coordinator would fail the stage when an authorized task dies; the create-only record needs no authorization. */
-  @Override public boolean useCommitCoordinator() { return false; }
+  /**
+   * Spark's coordinator would fail the stage when an authorized task dies; the create-only record
+   * needs no authorization.
+   */
+  @Override
+  public boolean useCommitCoordinator() {
+    return false;
+  }
 
   /** Runs on Spark's scheduler thread, so it sends no request itself. */
-  @Override public void onDataWriterCommit(WriterCommitMessage message) {
+  @Override
+  public void onDataWriterCommit(WriterCommitMessage message) {
     TaskResult result = (TaskResult) message;
     guard.checkStageAttempt(jobId, result.stageAttempt());
     collectorPool.execute(() -> collectFragment(result));
@@ -76,13 +111,22 @@ final class JobWrite implements BatchWrite {
   private void collectFragment(TaskResult result) {
     RunningJob running = requireNonNull(runningJob);
     try {
-      running.job().findFragment(result.batchIndex(), TaskResult.formatGeneration(writeId, result.stageAttempt())).ifPresent(running.committer()::addFragment);
+      running
+          .job()
+          .findFragment(
+              result.batchIndex(), TaskResult.formatGeneration(writeId, result.stageAttempt()))
+          .ifPresent(running.committer()::addFragment);
     } catch (RuntimeException e) {
-      LOGGER.warn("job={} batch={} was not collected; the commit reads it again: {}", jobId, result.batchIndex(), StagewriteException.describeFailure(e));
+      LOGGER.warn(
+          "job={} batch={} was not collected; the commit reads it again: {}",
+          jobId,
+          result.batchIndex(),
+          StagewriteException.describeFailure(e));
     }
   }
 
-  @Override public void commit(WriterCommitMessage[] messages) {
+  @Override
+  public void commit(WriterCommitMessage[] messages) {
     RunningJob running = requireNonNull(runningJob);
     for (int index = 0; index < running.stageAttempts().length(); index++) {
       running.stageAttempts().set(index, ((TaskResult) messages[index]).stageAttempt());
@@ -90,11 +134,24 @@ final class JobWrite implements BatchWrite {
     awaitCollection();
     try {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());
-      LOGGER.info("job={} version={} rowCount={} fileCount={} is committed", jobId, result.version(), result.rowCount(), result.fileCount());
+      LOGGER.info(
+          "job={} version={} rowCount={} fileCount={} is committed",
+          jobId,
+          result.version(),
+          result.rowCount(),
+          result.fileCount());
     } catch (StagewriteException e) {
       // The protocol's advice, "job commit", cannot apply: only this driver knows the generations.
       if (e.getCode() == ErrorCode.CONFLICT) {
-        throw new StagewriteException(ErrorCode.CONFLICT, String.format(Locale.ROOT, "Commit of job '%s' refused: table %s changed after baseVersion=%d, or another driver reopened the job. Nothing was published; run the write again", jobId, request.table().getLocation(), request.getBaseVersion()), e);
+        throw new StagewriteException(
+            ErrorCode.CONFLICT,
+            String.format(
+                Locale.ROOT,
+                "Commit of job '%s' refused: table %s changed after baseVersion=%d, or another driver reopened the job. Nothing was published; run the write again",
+                jobId,
+                request.table().getLocation(),
+                request.getBaseVersion()),
+            e);
       }
       throw e;
     }
@@ -106,22 +163,33 @@ final class JobWrite implements BatchWrite {
       collectorPool.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new StagewriteException(ErrorCode.FAILURE, "Interrupted before the commit of job '" + jobId + "'", e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Interrupted before the commit of job '" + jobId + "'", e);
     }
   }
 
-  /** Deletes nothing. A job with the user's id stays open for a rerun; any other is aborted, so that cleanup can reclaim its files. */
-  @Override public void abort(WriterCommitMessage[] messages) {
+  /**
+   * Deletes nothing. A job with the user's id stays open for a rerun; any other is aborted, so that
+   * cleanup can reclaim its files.
+   */
+  @Override
+  public void abort(WriterCommitMessage[] messages) {
     collectorPool.shutdownNow();
     if (request.options().isJobIdGenerated()) {
       try {
         new JobStateMachine(request.table(), jobId).abortJob("The Spark write failed");
       } catch (StagewriteException e) {
         // Thrown, it would replace the write's own failure.
-        LOGGER.warn("job={} was not aborted; cleanup aborts it after its deadline: {}", jobId, e.getMessage());
+        LOGGER.warn(
+            "job={} was not aborted; cleanup aborts it after its deadline: {}",
+            jobId,
+            e.getMessage());
       }
     }
   }
 
-  @Override public String toString() { return "Stagewrite job " + jobId; }
+  @Override
+  public String toString() {
+    return "Stagewrite job " + jobId;
+  }
 }

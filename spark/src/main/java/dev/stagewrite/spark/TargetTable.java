@@ -1,29 +1,33 @@
 package dev.stagewrite.spark;
-import java.util.EnumSet;
 
-import org.apache.spark.sql.connector.write.BatchWrite;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.JobStateMachine;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.spark.sql.internal.SQLConf;
 import java.util.Set;
-import org.apache.spark.sql.types.StructType;
-import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
-import dev.stagewrite.core.table.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
-import dev.stagewrite.core.table.TableHead;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.V1Write;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
-import dev.stagewrite.core.job.WriteMode;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.InsertableRelation;
-/** The target of one {@code save} call. It reads the table and the job's state before Spark runs any stage of the query. */
+import org.apache.spark.sql.types.StructType;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The target of one {@code save} call. It reads the table and the job's state before Spark runs any
+ * stage of the query.
+ */
 final class TargetTable implements SupportsWrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetTable.class);
   private final StructType schema;
@@ -39,49 +43,98 @@ final class TargetTable implements SupportsWrite {
     this.options = options;
     this.table = Table.at(options.store().getEnvironment(), options.location());
     JobStateMachine stateMachine = new JobStateMachine(table, options.jobId());
-    this.hasJobEnded = stateMachine.findState().isPresent() && stateMachine.resolveState().state().hasEnded();
+    this.hasJobEnded =
+        stateMachine.findState().isPresent() && stateMachine.resolveState().state().hasEnded();
     this.head = table.findHead();
   }
 
-  @Override public String name() { return options.location().uri(); }
-  @Override @SuppressWarnings("deprecation") // Spark 4.1 still declares it abstract.
-  public StructType schema() { return schema; }
-  @Override public Transform[] partitioning() { return partitioning.clone(); }
+  @Override
+  public String name() {
+    return options.location().uri();
+  }
 
-  /** A V1 write is the only kind for which Spark does not run the query, as an ended job requires. */
-  @Override public Set<TableCapability> capabilities() {
-    Set<TableCapability> capabilities = EnumSet.of(TableCapability.BATCH_WRITE, TableCapability.TRUNCATE, TableCapability.ACCEPT_ANY_SCHEMA);
-    if (hasJobEnded) { capabilities.add(TableCapability.V1_BATCH_WRITE); }
+  @Override
+  @SuppressWarnings("deprecation") // Spark 4.1 still declares it abstract.
+  public StructType schema() {
+    return schema;
+  }
+
+  @Override
+  public Transform[] partitioning() {
+    return partitioning.clone();
+  }
+
+  /**
+   * A V1 write is the only kind for which Spark does not run the query, as an ended job requires.
+   */
+  @Override
+  public Set<TableCapability> capabilities() {
+    Set<TableCapability> capabilities =
+        EnumSet.of(
+            TableCapability.BATCH_WRITE,
+            TableCapability.TRUNCATE,
+            TableCapability.ACCEPT_ANY_SCHEMA);
+    if (hasJobEnded) {
+      capabilities.add(TableCapability.V1_BATCH_WRITE);
+    }
     return capabilities;
   }
 
-  @Override public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
     return new SupportsTruncate() {
       private WriteMode mode = WriteMode.APPEND;
-      @Override public WriteBuilder truncate() { mode = chooseOverwriteMode(); return this; }
-      @Override public Write build() { return createWrite(new JobRequest(table, options, mode, info.schema(), head)); }
+
+      @Override
+      public WriteBuilder truncate() {
+        mode = chooseOverwriteMode();
+        return this;
+      }
+
+      @Override
+      public Write build() {
+        return createWrite(new JobRequest(table, options, mode, info.schema(), head));
+      }
     };
   }
 
-  /** Follows Spark's file sources, whose users expect a dynamic overwrite to keep other partitions. */
+  /**
+   * Follows Spark's file sources, whose users expect a dynamic overwrite to keep other partitions.
+   */
   private WriteMode chooseOverwriteMode() {
-    boolean isDynamic = Objects.requireNonNullElseGet(options.isDynamicOverwrite(), () -> SQLConf.get().getConfString("spark.sql.sources.partitionOverwriteMode").equalsIgnoreCase("dynamic"));
-    boolean isPartitioned = !options.partitionBy().isEmpty() || head.filter(value -> value.metadata().spec().isPartitioned()).isPresent();
+    boolean isDynamic =
+        Objects.requireNonNullElseGet(
+            options.isDynamicOverwrite(),
+            () ->
+                SQLConf.get()
+                    .getConfString("spark.sql.sources.partitionOverwriteMode")
+                    .equalsIgnoreCase("dynamic"));
+    boolean isPartitioned =
+        !options.partitionBy().isEmpty()
+            || head.filter(value -> value.metadata().spec().isPartitioned()).isPresent();
     return isDynamic && isPartitioned ? WriteMode.OVERWRITE_PARTITIONS : WriteMode.OVERWRITE;
   }
 
   private Write createWrite(JobRequest request) {
     if (hasJobEnded) {
       return new V1Write() {
-        @Override public InsertableRelation toInsertableRelation() {
-          return (data, overwrite) -> LOGGER.warn("job={} was already committed as version {}; nothing is written", options.jobId(), Committer.getOutcome(options.jobId(), request.openJob(1).state()).version());
+        @Override
+        public InsertableRelation toInsertableRelation() {
+          return (data, overwrite) ->
+              LOGGER.warn(
+                  "job={} was already committed as version {}; nothing is written",
+                  options.jobId(),
+                  Committer.getOutcome(options.jobId(), request.openJob(1).state()).version());
         }
       };
     }
     // Refuses invalid columns and partition fields before the query's shuffle stages run.
     request.assignDefinition(head);
     return new Write() {
-      @Override public BatchWrite toBatch() { return new JobWrite(request, StageAttemptGuard.protectSession(SQLConf.get())); }
+      @Override
+      public BatchWrite toBatch() {
+        return new JobWrite(request, StageAttemptGuard.protectSession(SQLConf.get()));
+      }
     };
   }
 }

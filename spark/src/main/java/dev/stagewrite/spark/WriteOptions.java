@@ -1,20 +1,21 @@
 package dev.stagewrite.spark;
 
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import java.util.Collections;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.spark.task.StoreSettings;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.spark.task.StoreSettings;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.expressions.Transform;
-import java.util.TreeSet;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The validated options of one write. docs/spark.md describes them.
  *
@@ -22,7 +23,15 @@ import java.util.TreeSet;
  * @param baseVersion the version that the query read, if the user declared one
  * @param isDynamicOverwrite null if the session's setting applies
  */
-record WriteOptions(Location location, String jobId, boolean isJobIdGenerated, List<String> partitionBy, @Nullable Long baseVersion, @Nullable Boolean isDynamicOverwrite, long targetFileSizeBytes, StoreSettings store) {
+record WriteOptions(
+    Location location,
+    String jobId,
+    boolean isJobIdGenerated,
+    List<String> partitionBy,
+    @Nullable Long baseVersion,
+    @Nullable Boolean isDynamicOverwrite,
+    long targetFileSizeBytes,
+    StoreSettings store) {
   private static final String PATH = "path";
   private static final String JOB_ID = "job-id";
   private static final String PARTITION_BY = "partition-by";
@@ -34,55 +43,77 @@ record WriteOptions(Location location, String jobId, boolean isJobIdGenerated, L
   /** Refuses an unknown option, since a misspelled job id would silently lose idempotence. */
   static WriteOptions parse(Map<String, String> properties, Transform[] partitioning) {
     Set<String> knownNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Collections.addAll(knownNames, PATH, JOB_ID, PARTITION_BY, BASE_VERSION, OVERWRITE_MODE, TARGET_FILE_SIZE);
+    Collections.addAll(
+        knownNames, PATH, JOB_ID, PARTITION_BY, BASE_VERSION, OVERWRITE_MODE, TARGET_FILE_SIZE);
     knownNames.addAll(StoreSettings.VARIABLE_BY_OPTION.keySet());
     for (String name : properties.keySet()) {
       if (!knownNames.contains(name)) {
-        throw StagewriteException.ofInvalidInput("Option '%s' is unknown; expected one of %s", name, knownNames);
+        throw StagewriteException.ofInvalidInput(
+            "Option '%s' is unknown; expected one of %s", name, knownNames);
       }
     }
     Map<String, String> options = new CaseInsensitiveStringMap(properties);
     String path = options.get(PATH);
     if (path == null) {
-      throw StagewriteException.ofInvalidInput("The table location is missing: call save(location)");
+      throw StagewriteException.ofInvalidInput(
+          "The table location is missing: call save(location)");
     }
     String jobId = options.get(JOB_ID);
-    return new WriteOptions(Location.parse(path), jobId == null ? JobOpener.generateJobId() : jobId, jobId == null,
-        parsePartitionFields(options.get(PARTITION_BY), partitioning), parseNumber(options, BASE_VERSION, 0), parseOverwriteMode(options.get(OVERWRITE_MODE)),
-        Objects.requireNonNullElse(parseNumber(options, TARGET_FILE_SIZE, 1), DEFAULT_TARGET_FILE_SIZE_BYTES), StoreSettings.fromOptions(options));
+    return new WriteOptions(
+        Location.parse(path),
+        jobId == null ? JobOpener.generateJobId() : jobId,
+        jobId == null,
+        parsePartitionFields(options.get(PARTITION_BY), partitioning),
+        parseNumber(options, BASE_VERSION, 0),
+        parseOverwriteMode(options.get(OVERWRITE_MODE)),
+        Objects.requireNonNullElse(
+            parseNumber(options, TARGET_FILE_SIZE, 1), DEFAULT_TARGET_FILE_SIZE_BYTES),
+        StoreSettings.fromOptions(options));
   }
 
-  private static List<String> parsePartitionFields(@Nullable String option, Transform[] partitioning) {
+  private static List<String> parsePartitionFields(
+      @Nullable String option, Transform[] partitioning) {
     if (option == null) {
       return Stream.of(partitioning).map(WriteOptions::toPartitionField).toList();
     }
     if (partitioning.length > 0) {
-      throw StagewriteException.ofInvalidInput("Use either partitionBy(...) or the option '%s', not both", PARTITION_BY);
+      throw StagewriteException.ofInvalidInput(
+          "Use either partitionBy(...) or the option '%s', not both", PARTITION_BY);
     }
     return List.of(option);
   }
 
   private static String toPartitionField(Transform transform) {
     if (!transform.name().equals("identity")) {
-      throw StagewriteException.ofInvalidInput("%s is not supported; use partitionBy(...) or the option '%s'", transform.describe(), PARTITION_BY);
+      throw StagewriteException.ofInvalidInput(
+          "%s is not supported; use partitionBy(...) or the option '%s'",
+          transform.describe(), PARTITION_BY);
     }
     return String.join(".", transform.references()[0].fieldNames());
   }
 
   private static @Nullable Boolean parseOverwriteMode(@Nullable String text) {
-    if (text == null) { return null; }
+    if (text == null) {
+      return null;
+    }
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "dynamic" -> true;
       case "static" -> false;
-      default -> throw StagewriteException.ofInvalidInput("Option %s='%s' is invalid: expected static or dynamic", OVERWRITE_MODE, text);
+      default ->
+          throw StagewriteException.ofInvalidInput(
+              "Option %s='%s' is invalid: expected static or dynamic", OVERWRITE_MODE, text);
     };
   }
 
-  private static @Nullable Long parseNumber(Map<String, String> options, String name, long minimum) {
+  private static @Nullable Long parseNumber(
+      Map<String, String> options, String name, long minimum) {
     String text = options.get(name);
-    if (text == null) { return null; }
+    if (text == null) {
+      return null;
+    }
     if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < minimum) {
-      throw StagewriteException.ofInvalidInput("Option %s='%s' is invalid: expected an integer of at least %d", name, text, minimum);
+      throw StagewriteException.ofInvalidInput(
+          "Option %s='%s' is invalid: expected an integer of at least %d", name, text, minimum);
     }
     return Long.valueOf(text);
   }

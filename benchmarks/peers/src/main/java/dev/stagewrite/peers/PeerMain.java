@@ -1,18 +1,23 @@
 package dev.stagewrite.peers;
-import java.io.InputStreamReader;
 
-import java.io.BufferedReader;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.apache.spark.sql.SparkSession;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.Map;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.spark.sql.AnalysisException;
-/** Runs one write for each JSON line on standard input, and answers with a line on standard output. Spark's settings are system properties. */
+import org.apache.spark.sql.SparkSession;
+
+/**
+ * Runs one write for each JSON line on standard input, and answers with a line on standard output.
+ * Spark's settings are system properties.
+ */
 public final class PeerMain {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -20,14 +25,16 @@ public final class PeerMain {
 
   /** Serves requests until standard input ends. A failed write ends the process. */
   public static void main(String[] arguments) throws IOException, AnalysisException {
-    try (SparkSession spark = SparkSession.builder().getOrCreate(); BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
+    try (SparkSession spark = SparkSession.builder().getOrCreate();
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         System.out.println("RESULT " + runWrite(spark, MAPPER.readTree(line)));
       }
     }
   }
 
-  private static ObjectNode runWrite(SparkSession spark, JsonNode request) throws AnalysisException {
+  private static ObjectNode runWrite(SparkSession spark, JsonNode request)
+      throws AnalysisException {
     String format = request.get("format").textValue();
     String location = request.get("table").textValue();
     String sql = request.get("sql").textValue();
@@ -36,21 +43,49 @@ public final class PeerMain {
     if (format.equals("iceberg")) {
       registerInputs(spark, request);
       // Created before the clock starts, which favors the peer.
-      spark.sql("CREATE TABLE " + tableName + " (" + spark.sql(sql).schema().asNullable().toDDL() + ") USING iceberg " + (partitionBy.isEmpty() ? "" : "PARTITIONED BY (" + partitionBy + ")") + " LOCATION '" + location + "'");
+      spark.sql(
+          "CREATE TABLE "
+              + tableName
+              + " ("
+              + spark.sql(sql).schema().asNullable().toDDL()
+              + ") USING iceberg "
+              + (partitionBy.isEmpty() ? "" : "PARTITIONED BY (" + partitionBy + ")")
+              + " LOCATION '"
+              + location
+              + "'");
     }
     ObjectNode result = MAPPER.createObjectNode();
     try (HeapSampler sampler = new HeapSampler(request.get("isHeapSampled").booleanValue())) {
       long startNanos = System.nanoTime();
       registerInputs(spark, request);
       if (format.equals("iceberg")) {
-        result.put("plan", spark.sql("INSERT INTO " + tableName + "\n" + sql).queryExecution().executedPlan().toString());
+        result.put(
+            "plan",
+            spark
+                .sql("INSERT INTO " + tableName + "\n" + sql)
+                .queryExecution()
+                .executedPlan()
+                .toString());
       } else {
-        spark.sql(sql).write().format(format).mode("overwrite").options(partitionBy.isEmpty() ? Map.of() : Map.of("partition-by", partitionBy)).save(location);
+        spark
+            .sql(sql)
+            .write()
+            .format(format)
+            .mode("overwrite")
+            .options(partitionBy.isEmpty() ? Map.of() : Map.of("partition-by", partitionBy))
+            .save(location);
       }
-      result.put("wallSeconds", (System.nanoTime() - startNanos) / 1e9).put("peakLiveHeapBytes", sampler.getPeakBytes());
+      result
+          .put("wallSeconds", (System.nanoTime() - startNanos) / 1e9)
+          .put("peakLiveHeapBytes", sampler.getPeakBytes());
     }
     if (format.equals("iceberg")) {
-      result.put("metadataFile", ((HasTableOperations) Spark3Util.loadIcebergTable(spark, tableName)).operations().current().metadataFileLocation());
+      result.put(
+          "metadataFile",
+          ((HasTableOperations) Spark3Util.loadIcebergTable(spark, tableName))
+              .operations()
+              .current()
+              .metadataFileLocation());
     }
     // Lets Spark delete this write's shuffle files now, not during another engine's run.
     System.gc();
@@ -59,7 +94,10 @@ public final class PeerMain {
 
   private static void registerInputs(SparkSession spark, JsonNode request) {
     for (Map.Entry<String, JsonNode> input : request.get("inputs").properties()) {
-      spark.read().parquet(input.getValue().textValue().replaceFirst("^s3:", "s3a:")).createOrReplaceTempView(input.getKey());
+      spark
+          .read()
+          .parquet(input.getValue().textValue().replaceFirst("^s3:", "s3a:"))
+          .createOrReplaceTempView(input.getKey());
     }
   }
 }

@@ -1,16 +1,18 @@
 package dev.stagewrite.benchmarks.reference;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
-import dev.stagewrite.cli.demo.Workload;
-import static java.util.Objects.requireNonNull;
+
 /** A query over the reference inputs. The same text runs in DuckDB and Spark SQL. */
 public enum ReferenceQuery {
   INVOICE_LINES("invoice_lines", ""),
@@ -21,24 +23,39 @@ public enum ReferenceQuery {
   private final String resourceName;
   private final String partitionBy;
 
-  ReferenceQuery(String resourceName, String partitionBy) { this.resourceName = resourceName; this.partitionBy = partitionBy; }
+  ReferenceQuery(String resourceName, String partitionBy) {
+    this.resourceName = resourceName;
+    this.partitionBy = partitionBy;
+  }
 
   /** Returns the SQL text. */
   public String readSql() {
-    try (InputStream stream = requireNonNull(Workload.class.getResourceAsStream("/workload/" + resourceName + ".sql"), resourceName)) {
+    try (InputStream stream =
+        requireNonNull(
+            Workload.class.getResourceAsStream("/workload/" + resourceName + ".sql"),
+            resourceName)) {
       return new String(stream.readAllBytes(), UTF_8);
-    } catch (IOException e) { throw new UncheckedIOException(e); }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the partition fields of the output. */
-  public List<String> getPartitionBy() { return partitionBy.isEmpty() ? List.of() : List.of(partitionBy); }
+  public List<String> getPartitionBy() {
+    return partitionBy.isEmpty() ? List.of() : List.of(partitionBy);
+  }
 
   /** Returns the inputs that the query reads, below {@code root}. */
   public Map<String, List<Location>> getInputs(Location root) {
     Map<String, List<Location>> inputs = new TreeMap<>(Workload.getInputs(root));
-    if (!resourceName.equals(INVOICE_LINES.resourceName)) { inputs.remove("rates"); }
+    if (!resourceName.equals(INVOICE_LINES.resourceName)) {
+      inputs.remove("rates");
+    }
     return inputs;
   }
 
-  @Override public String toString() { return name().toLowerCase(Locale.ROOT); }
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -1,23 +1,27 @@
 package dev.stagewrite.benchmarks.reference;
 
+import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import dev.stagewrite.cluster.http.CoordinatorClient;
-import dev.stagewrite.core.table.Environment;
-import java.io.IOException;
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.api.JobSubmission;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.stagewrite.cli.local.LocalCluster;
 import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.core.table.Table;
 import org.apache.iceberg.TableMetadata;
-/** Times, checks and prints the runs of one query. Run 0 is the warm-up. Each run writes a new table. */
+
+/**
+ * Times, checks and prints the runs of one query. Run 0 is the warm-up. Each run writes a new
+ * table.
+ */
 public final class ReferenceRunner {
   private final LocalCluster cluster;
   private final Environment environment;
@@ -29,15 +33,28 @@ public final class ReferenceRunner {
   private record Run(double wallSeconds, double cpuSeconds, long sizeBytes) {}
 
   /** Reads the inputs below {@code root/input} and writes below {@code root/output}. */
-  public ReferenceRunner(LocalCluster cluster, Environment environment, ReferenceQuery query, Location root, ResultChecker checker) {
-    this.cluster = cluster; this.environment = environment; this.query = query; this.root = root; this.checker = checker;
+  public ReferenceRunner(
+      LocalCluster cluster,
+      Environment environment,
+      ReferenceQuery query,
+      Location root,
+      ResultChecker checker) {
+    this.cluster = cluster;
+    this.environment = environment;
+    this.query = query;
+    this.root = root;
+    this.checker = checker;
   }
 
   /** Times the cluster from submit to visible version. */
   public void timeCluster(int runIndex, double replayRate) throws IOException, SQLException {
     Location table = createTableLocation();
-    QueryRequest request = QueryRequest.of("run-" + runIndex, table, query.readSql(), query.getInputs(root.resolve("input"))).withPartitionBy(query.getPartitionBy());
-    CoordinatorClient client = CoordinatorClient.fromVariables(cluster.getVariables()).orElseThrow();
+    QueryRequest request =
+        QueryRequest.of(
+                "run-" + runIndex, table, query.readSql(), query.getInputs(root.resolve("input")))
+            .withPartitionBy(query.getPartitionBy());
+    CoordinatorClient client =
+        CoordinatorClient.fromVariables(cluster.getVariables()).orElseThrow();
     double workerStart = readCpuSeconds("worker");
     double storeStart = readCpuSeconds("store");
     double coordinatorStart = readCpuSeconds("coordinator");
@@ -46,8 +63,25 @@ public final class ReferenceRunner {
     double wallSeconds = (System.nanoTime() - startNanos) / 1e9;
     double workerSeconds = readCpuSeconds("worker") - workerStart;
     double coordinatorSeconds = readCpuSeconds("coordinator") - coordinatorStart;
-    String details = String.format(Locale.ROOT, "%s wall=%.2f s, CPU worker=%.1f store=%.1f coordinator=%.1f s, commit=%.0f ms, batches=%d, replays=%d", formatRun(runIndex), wallSeconds, workerSeconds, readCpuSeconds("store") - storeStart, coordinatorSeconds, progress.commitLatencyMillis(), progress.batchCount(), progress.replayCount());
-    recordRun("stagewrite", runIndex, wallSeconds, workerSeconds + coordinatorSeconds, details, Table.at(environment, table).loadHead().metadata());
+    String details =
+        String.format(
+            Locale.ROOT,
+            "%s wall=%.2f s, CPU worker=%.1f store=%.1f coordinator=%.1f s, commit=%.0f ms, batches=%d, replays=%d",
+            formatRun(runIndex),
+            wallSeconds,
+            workerSeconds,
+            readCpuSeconds("store") - storeStart,
+            coordinatorSeconds,
+            progress.commitLatencyMillis(),
+            progress.batchCount(),
+            progress.replayCount());
+    recordRun(
+        "stagewrite",
+        runIndex,
+        wallSeconds,
+        workerSeconds + coordinatorSeconds,
+        details,
+        Table.at(environment, table).loadHead().metadata());
   }
 
   /** Times a peer from listing the inputs to its commit. */
@@ -55,34 +89,90 @@ public final class ReferenceRunner {
     Location table = createTableLocation();
     double peerStart = readCpuSeconds(peer.getProcess());
     double storeStart = readCpuSeconds("store");
-    SparkPeer.Result result = peer.runWrite(query.readSql(), query.getInputs(root.resolve("input")), query.getPartitionBy(), table, /* isHeapSampled= */ false);
+    SparkPeer.Result result =
+        peer.runWrite(
+            query.readSql(),
+            query.getInputs(root.resolve("input")),
+            query.getPartitionBy(),
+            table,
+            /* isHeapSampled= */ false);
     double peerSeconds = readCpuSeconds(peer.getProcess()) - peerStart;
-    String details = String.format(Locale.ROOT, "%s %s: %.2f s, CPU peer=%.1f store=%.1f s", name, formatRun(runIndex), result.wallSeconds(), peerSeconds, readCpuSeconds("store") - storeStart);
-    recordRun(name, runIndex, result.wallSeconds(), peerSeconds, details, result.readMetadata(environment, table));
+    String details =
+        String.format(
+            Locale.ROOT,
+            "%s %s: %.2f s, CPU peer=%.1f store=%.1f s",
+            name,
+            formatRun(runIndex),
+            result.wallSeconds(),
+            peerSeconds,
+            readCpuSeconds("store") - storeStart);
+    recordRun(
+        name,
+        runIndex,
+        result.wallSeconds(),
+        peerSeconds,
+        details,
+        result.readMetadata(environment, table));
   }
 
   /** Prints each engine's median run, by wall time, and its range. */
   public void printSummary() {
-    runsByEngine.forEach((engine, runs) -> {
-      runs.sort(Comparator.comparingDouble(Run::wallSeconds));
-      Run median = runs.get(runs.size() / 2);
-      System.out.printf(Locale.ROOT, "median %s %s: %.2f s (%.2f to %.2f), CPU %.0f s, %d MB%n", query, engine, median.wallSeconds(), runs.get(0).wallSeconds(), runs.get(runs.size() - 1).wallSeconds(), median.cpuSeconds(), median.sizeBytes() / 1_000_000);
-    });
+    runsByEngine.forEach(
+        (engine, runs) -> {
+          runs.sort(Comparator.comparingDouble(Run::wallSeconds));
+          Run median = runs.get(runs.size() / 2);
+          System.out.printf(
+              Locale.ROOT,
+              "median %s %s: %.2f s (%.2f to %.2f), CPU %.0f s, %d MB%n",
+              query,
+              engine,
+              median.wallSeconds(),
+              runs.get(0).wallSeconds(),
+              runs.get(runs.size() - 1).wallSeconds(),
+              median.cpuSeconds(),
+              median.sizeBytes() / 1_000_000);
+        });
   }
 
-  private void recordRun(String engine, int runIndex, double wallSeconds, double cpuSeconds, String details, TableMetadata metadata) throws IOException, SQLException {
+  private void recordRun(
+      String engine,
+      int runIndex,
+      double wallSeconds,
+      double cpuSeconds,
+      String details,
+      TableMetadata metadata)
+      throws IOException, SQLException {
     ResultChecker.Output output = checker.checkAndDeleteFiles(metadata);
-    System.out.printf(Locale.ROOT, "%s, output=%d MB, files=%d, checked rows=%d%n", details, output.sizeBytes() / 1_000_000, output.fileCount(), output.rowCount());
-    if (runIndex > 0) { runsByEngine.computeIfAbsent(engine, name -> new ArrayList<>()).add(new Run(wallSeconds, cpuSeconds, output.sizeBytes())); }
+    System.out.printf(
+        Locale.ROOT,
+        "%s, output=%d MB, files=%d, checked rows=%d%n",
+        details,
+        output.sizeBytes() / 1_000_000,
+        output.fileCount(),
+        output.rowCount());
+    if (runIndex > 0) {
+      runsByEngine
+          .computeIfAbsent(engine, name -> new ArrayList<>())
+          .add(new Run(wallSeconds, cpuSeconds, output.sizeBytes()));
+    }
   }
 
-  private Location createTableLocation() { return root.resolve("output/" + environment.generateUuid()); }
+  private Location createTableLocation() {
+    return root.resolve("output/" + environment.generateUuid());
+  }
 
-  private static String formatRun(int runIndex) { return runIndex == 0 ? "warm-up" : "run " + runIndex; }
+  private static String formatRun(int runIndex) {
+    return runIndex == 0 ? "warm-up" : "run " + runIndex;
+  }
 
   private double readCpuSeconds(String role) {
-    return cluster.getNodes().stream().filter(node -> node.role().equals(role)).mapToDouble(node -> readCpuSeconds(node.findProcess().orElseThrow())).sum();
+    return cluster.getNodes().stream()
+        .filter(node -> node.role().equals(role))
+        .mapToDouble(node -> readCpuSeconds(node.findProcess().orElseThrow()))
+        .sum();
   }
 
-  private static double readCpuSeconds(ProcessHandle process) { return process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0; }
+  private static double readCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
+  }
 }

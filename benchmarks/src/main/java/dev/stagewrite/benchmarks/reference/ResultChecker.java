@@ -1,25 +1,29 @@
 package dev.stagewrite.benchmarks.reference;
 
-import java.sql.Connection;
-import org.apache.iceberg.DataFile;
-import java.sql.DriverManager;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Properties;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.query.engine.Sql;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Properties;
 import java.util.StringJoiner;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
-import java.io.UncheckedIOException;
-/** Compares a table's rows with those of the unsplit query in a plain DuckDB instance: the row count, and a sum of hashes over all columns. */
+
+/**
+ * Compares a table's rows with those of the unsplit query in a plain DuckDB instance: the row
+ * count, and a sum of hashes over all columns.
+ */
 public final class ResultChecker {
   private static final int DOWNLOAD_CONCURRENCY = 8;
   private final Environment environment;
@@ -31,15 +35,23 @@ public final class ResultChecker {
   public record Output(long rowCount, int fileCount, long sizeBytes) {}
 
   /** Runs {@code sql} over the reference inputs in {@code inputDirectory}. */
-  public ResultChecker(Environment environment, Path inputDirectory, String sql, Path scratchDirectory) throws SQLException {
+  public ResultChecker(
+      Environment environment, Path inputDirectory, String sql, Path scratchDirectory)
+      throws SQLException {
     this.environment = environment;
     this.scratchDirectory = scratchDirectory;
-    try (Connection connection = openConnection(); Statement statement = connection.createStatement()) {
-      statement.execute("CREATE VIEW events AS FROM " + formatScan(inputDirectory.resolve("events/*.parquet")));
-      statement.execute("CREATE VIEW rates AS FROM " + formatScan(inputDirectory.resolve("rates.parquet")));
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE VIEW events AS FROM " + formatScan(inputDirectory.resolve("events/*.parquet")));
+      statement.execute(
+          "CREATE VIEW rates AS FROM " + formatScan(inputDirectory.resolve("rates.parquet")));
       try (ResultSet columns = statement.executeQuery("DESCRIBE " + sql)) {
         // Engines may store a value in different types, which hash differently.
-        while (columns.next()) { checksumColumns.add(Sql.quoteIdentifier(columns.getString(1)) + "::" + columns.getString(2)); }
+        while (columns.next()) {
+          checksumColumns.add(
+              Sql.quoteIdentifier(columns.getString(1)) + "::" + columns.getString(2));
+        }
       }
       expectedChecksum = computeChecksum(connection, "(" + sql + "\n)");
     }
@@ -47,32 +59,63 @@ public final class ResultChecker {
 
   /** Checks the current snapshot of a table, then deletes its data files to free the disk. */
   public Output checkAndDeleteFiles(TableMetadata metadata) throws IOException, SQLException {
-    List<DataFile> files = SnapshotFiles.mapDataFiles(environment, metadata, metadata.currentSnapshot(), DataFile::copyWithoutStats);
+    List<DataFile> files =
+        SnapshotFiles.mapDataFiles(
+            environment, metadata, metadata.currentSnapshot(), DataFile::copyWithoutStats);
     List<Location> locations = files.stream().map(file -> Location.parse(file.location())).toList();
     Files.createDirectories(scratchDirectory);
     try (Connection connection = openConnection()) {
-      environment.parallelism().withLimit(DOWNLOAD_CONCURRENCY).forEachIndex(locations.size(), index -> downloadFile(locations.get(index), scratchDirectory.resolve(index + ".parquet")));
-      String checksum = computeChecksum(connection, formatScan(scratchDirectory.resolve("*.parquet")));
+      environment
+          .parallelism()
+          .withLimit(DOWNLOAD_CONCURRENCY)
+          .forEachIndex(
+              locations.size(),
+              index ->
+                  downloadFile(locations.get(index), scratchDirectory.resolve(index + ".parquet")));
+      String checksum =
+          computeChecksum(connection, formatScan(scratchDirectory.resolve("*.parquet")));
       if (!checksum.equals(expectedChecksum)) {
-        throw new IllegalStateException("Table " + metadata.location() + " has row count and checksum " + checksum + "; expected " + expectedChecksum);
+        throw new IllegalStateException(
+            "Table "
+                + metadata.location()
+                + " has row count and checksum "
+                + checksum
+                + "; expected "
+                + expectedChecksum);
       }
-    } finally { Engine.deleteRecursively(scratchDirectory); }
-    environment.parallelism().forEach(locations, location -> environment.store().deleteObjects(List.of(location)));
-    return new Output(files.stream().mapToLong(DataFile::recordCount).sum(), files.size(), files.stream().mapToLong(DataFile::fileSizeInBytes).sum());
+    } finally {
+      Engine.deleteRecursively(scratchDirectory);
+    }
+    environment
+        .parallelism()
+        .forEach(locations, location -> environment.store().deleteObjects(List.of(location)));
+    return new Output(
+        files.stream().mapToLong(DataFile::recordCount).sum(),
+        files.size(),
+        files.stream().mapToLong(DataFile::fileSizeInBytes).sum());
   }
 
   private void downloadFile(Location location, Path path) {
-    try { Files.write(path, environment.store().readObject(location)); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      Files.write(path, environment.store().readObject(location));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private String computeChecksum(Connection connection, String relation) throws SQLException {
-    try (Statement statement = connection.createStatement(); ResultSet result = statement.executeQuery("SELECT count(*) || ' ' || sum(hash(" + checksumColumns + ")) FROM " + relation)) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT count(*) || ' ' || sum(hash(" + checksumColumns + ")) FROM " + relation)) {
       result.next();
       return result.getString(1);
     }
   }
 
-  private static String formatScan(Path pattern) { return "read_parquet(" + Sql.quoteLiteral(pattern) + ", hive_partitioning = false)"; }
+  private static String formatScan(Path pattern) {
+    return "read_parquet(" + Sql.quoteLiteral(pattern) + ", hive_partitioning = false)";
+  }
 
   private Connection openConnection() throws SQLException {
     Properties settings = new Properties();

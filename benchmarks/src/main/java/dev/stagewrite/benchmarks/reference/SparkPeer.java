@@ -1,40 +1,55 @@
 package dev.stagewrite.benchmarks.reference;
 
-import java.util.ArrayList;
-import dev.stagewrite.core.table.Environment;
-import java.io.File;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import dev.stagewrite.core.Json;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import java.util.Properties;
-import dev.stagewrite.core.StagewriteException;
-import java.util.stream.Stream;
-import dev.stagewrite.core.table.Table;
-import org.apache.iceberg.TableMetadata;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-/** A Spark JVM in local mode, pinned to a set of CPUs, that stays warm between writes. It is built from benchmarks/peers on demand. */
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Spark JVM in local mode, pinned to a set of CPUs, that stays warm between writes. It is built
+ * from benchmarks/peers on demand.
+ */
 public final class SparkPeer implements AutoCloseable {
   private static final Path PEER_DIRECTORY = Path.of("benchmarks/peers");
   private static final String RESULT_PREFIX = "RESULT ";
-  private static final Map<String, String> FORMAT_BY_KIND = Map.of("spark", "iceberg", "comet", "iceberg", "connector", "stagewrite", "noop", "noop");
+  private static final Map<String, String> FORMAT_BY_KIND =
+      Map.of("spark", "iceberg", "comet", "iceberg", "connector", "stagewrite", "noop", "noop");
   private final String kind;
   private final Process process;
   private final Path logFile;
 
-  /** The outcome of one write; {@code metadataFile} and {@code plan} are present for Iceberg's writer. */
-  public record Result(double wallSeconds, long peakLiveHeapBytes, @Nullable String metadataFile, @Nullable String plan) {
+  /**
+   * The outcome of one write; {@code metadataFile} and {@code plan} are present for Iceberg's
+   * writer.
+   */
+  public record Result(
+      double wallSeconds,
+      long peakLiveHeapBytes,
+      @Nullable String metadataFile,
+      @Nullable String plan) {
     /** Reads the metadata of the written table. */
     public TableMetadata readMetadata(Environment environment, Location table) {
-      if (metadataFile == null) { return Table.at(environment, table).loadHead().metadata(); }
+      if (metadataFile == null) {
+        return Table.at(environment, table).loadHead().metadata();
+      }
       Location location = Location.parse(metadataFile);
       return Table.parseMetadata(location, environment.store().readObject(location));
     }
@@ -43,18 +58,44 @@ public final class SparkPeer implements AutoCloseable {
   /**
    * Starts a peer.
    *
-   * @param description spark, comet, connector (Spark with this project's writer) or noop (Spark without a writer), then any number of {@code +SETTING=VALUE}
+   * @param description spark, comet, connector (Spark with this project's writer) or noop (Spark
+   *     without a writer), then any number of {@code +SETTING=VALUE}
    * @param variables the store's environment variables; empty for local files
    */
-  public SparkPeer(String description, String cpus, Map<String, String> variables, Path directory) throws IOException, InterruptedException {
+  public SparkPeer(String description, String cpus, Map<String, String> variables, Path directory)
+      throws IOException, InterruptedException {
     List<String> parts = List.of(description.split("\\+", -1));
     kind = parts.get(0);
-    if (!FORMAT_BY_KIND.containsKey(kind)) { throw StagewriteException.ofInvalidInput("Peer '%s' is unknown; expected one of %s", kind, new TreeSet<>(FORMAT_BY_KIND.keySet())); }
+    if (!FORMAT_BY_KIND.containsKey(kind)) {
+      throw StagewriteException.ofInvalidInput(
+          "Peer '%s' is unknown; expected one of %s", kind, new TreeSet<>(FORMAT_BY_KIND.keySet()));
+    }
     Path workDirectory = Files.createTempDirectory(directory, kind);
     logFile = workDirectory.resolve("peer.log");
-    List<String> command = new ArrayList<>(List.of("taskset", "-c", cpus, Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx24g", "-Xmn4g", "-XX:+UseParallelGC", "-cp", buildClassPath()));
-    for (String name : List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch", "sun.util.calendar")) { command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"); }
-    readSettings(variables, workDirectory).forEach((name, value) -> command.add("-D" + name + "=" + value));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "taskset",
+                "-c",
+                cpus,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx24g",
+                "-Xmn4g",
+                "-XX:+UseParallelGC",
+                "-cp",
+                buildClassPath()));
+    for (String name :
+        List.of(
+            "java.lang",
+            "java.lang.invoke",
+            "java.nio",
+            "java.util",
+            "sun.nio.ch",
+            "sun.util.calendar")) {
+      command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED");
+    }
+    readSettings(variables, workDirectory)
+        .forEach((name, value) -> command.add("-D" + name + "=" + value));
     parts.stream().skip(1).forEach(setting -> command.add("-D" + setting));
     command.add("dev.stagewrite.peers.PeerMain");
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(logFile.toFile());
@@ -63,17 +104,49 @@ public final class SparkPeer implements AutoCloseable {
     process = builder.start();
   }
 
-  private Properties readSettings(Map<String, String> variables, Path workDirectory) throws IOException {
+  private Properties readSettings(Map<String, String> variables, Path workDirectory)
+      throws IOException {
     Properties settings = new Properties();
     for (String name : kind.equals("comet") ? List.of("spark", "comet") : List.of("spark")) {
-      try (InputStream stream = Files.newInputStream(PEER_DIRECTORY.resolve(name + ".properties"))) { settings.load(stream); }
+      try (InputStream stream =
+          Files.newInputStream(PEER_DIRECTORY.resolve(name + ".properties"))) {
+        settings.load(stream);
+      }
     }
-    for (String name : List.of("spark.local.dir", "spark.sql.warehouse.dir", "spark.sql.catalog.peer.warehouse", "java.io.tmpdir")) { settings.put(name, workDirectory.toString()); }
+    for (String name :
+        List.of(
+            "spark.local.dir",
+            "spark.sql.warehouse.dir",
+            "spark.sql.catalog.peer.warehouse",
+            "java.io.tmpdir")) {
+      settings.put(name, workDirectory.toString());
+    }
     if (!variables.isEmpty()) {
-      Map.of("fs.s3a.endpoint", "AWS_ENDPOINT_URL", "fs.s3a.endpoint.region", "AWS_REGION", "fs.s3a.access.key", "AWS_ACCESS_KEY_ID", "fs.s3a.secret.key", "AWS_SECRET_ACCESS_KEY")
-          .forEach((name, variable) -> settings.put("spark.hadoop." + name, requireNonNull(variables.get(variable))));
-      Map.of("s3.endpoint", "AWS_ENDPOINT_URL", "client.region", "AWS_REGION", "s3.access-key-id", "AWS_ACCESS_KEY_ID", "s3.secret-access-key", "AWS_SECRET_ACCESS_KEY")
-          .forEach((name, variable) -> settings.put("spark.sql.catalog.peer." + name, requireNonNull(variables.get(variable))));
+      Map.of(
+              "fs.s3a.endpoint",
+              "AWS_ENDPOINT_URL",
+              "fs.s3a.endpoint.region",
+              "AWS_REGION",
+              "fs.s3a.access.key",
+              "AWS_ACCESS_KEY_ID",
+              "fs.s3a.secret.key",
+              "AWS_SECRET_ACCESS_KEY")
+          .forEach(
+              (name, variable) ->
+                  settings.put("spark.hadoop." + name, requireNonNull(variables.get(variable))));
+      Map.of(
+              "s3.endpoint",
+              "AWS_ENDPOINT_URL",
+              "client.region",
+              "AWS_REGION",
+              "s3.access-key-id",
+              "AWS_ACCESS_KEY_ID",
+              "s3.secret-access-key",
+              "AWS_SECRET_ACCESS_KEY")
+          .forEach(
+              (name, variable) ->
+                  settings.put(
+                      "spark.sql.catalog.peer." + name, requireNonNull(variables.get(variable))));
     }
     return settings;
   }
@@ -81,33 +154,81 @@ public final class SparkPeer implements AutoCloseable {
   private String buildClassPath() throws IOException, InterruptedException {
     Path listFile = PEER_DIRECTORY.resolve("target/" + kind + ".classpath").toAbsolutePath();
     if (System.getenv("STAGEWRITE_SKIP_BUILD") == null || !Files.exists(listFile)) {
-      runMaven("-f", PEER_DIRECTORY.toString(), kind.equals("comet") ? "-Pcomet" : "-P!comet", "compile", "dependency:build-classpath", "-Dmdep.includeScope=runtime", "-Dmdep.outputFile=" + listFile);
-      if (kind.equals("connector")) { runMaven("-pl", "spark", "-am", "-DskipTests", "package"); }
+      runMaven(
+          "-f",
+          PEER_DIRECTORY.toString(),
+          kind.equals("comet") ? "-Pcomet" : "-P!comet",
+          "compile",
+          "dependency:build-classpath",
+          "-Dmdep.includeScope=runtime",
+          "-Dmdep.outputFile=" + listFile);
+      if (kind.equals("connector")) {
+        runMaven("-pl", "spark", "-am", "-DskipTests", "package");
+      }
     }
-    return PEER_DIRECTORY.resolve("target/classes") + File.pathSeparator + Files.readString(listFile).strip() + (kind.equals("connector") ? File.pathSeparator + "spark/target/stagewrite-spark-0.1.0.jar" : "");
+    return PEER_DIRECTORY.resolve("target/classes")
+        + File.pathSeparator
+        + Files.readString(listFile).strip()
+        + (kind.equals("connector")
+            ? File.pathSeparator + "spark/target/stagewrite-spark-0.1.0.jar"
+            : "");
   }
 
   private static void runMaven(String... arguments) throws IOException, InterruptedException {
-    List<String> command = Stream.concat(Stream.of("./mvnw", "-B", "-q"), Stream.of(arguments)).toList();
-    if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) { throw new IOException("The build failed: " + command); }
+    List<String> command =
+        Stream.concat(Stream.of("./mvnw", "-B", "-q"), Stream.of(arguments)).toList();
+    if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
+      throw new IOException("The build failed: " + command);
+    }
   }
 
-  public ProcessHandle getProcess() { return process.toHandle(); }
+  public ProcessHandle getProcess() {
+    return process.toHandle();
+  }
 
-  /** Writes the result of {@code sql} to a new table. For Comet, it fails unless the plan has the native writer. */
-  public Result runWrite(String sql, Map<String, List<Location>> inputs, List<String> partitionBy, Location table, boolean isHeapSampled) throws IOException {
-    ObjectNode request = Json.MAPPER.createObjectNode().put("format", FORMAT_BY_KIND.get(kind)).put("sql", sql).put("partitionBy", String.join(",", partitionBy)).put("table", table.uri()).put("isHeapSampled", isHeapSampled);
+  /**
+   * Writes the result of {@code sql} to a new table. For Comet, it fails unless the plan has the
+   * native writer.
+   */
+  public Result runWrite(
+      String sql,
+      Map<String, List<Location>> inputs,
+      List<String> partitionBy,
+      Location table,
+      boolean isHeapSampled)
+      throws IOException {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("format", FORMAT_BY_KIND.get(kind))
+            .put("sql", sql)
+            .put("partitionBy", String.join(",", partitionBy))
+            .put("table", table.uri())
+            .put("isHeapSampled", isHeapSampled);
     ObjectNode inputNode = request.putObject("inputs");
     inputs.forEach((name, locations) -> inputNode.put(name, locations.get(0).uri()));
     process.outputWriter(UTF_8).append(request.toString()).append('\n').flush();
-    String line = process.inputReader(UTF_8).lines().filter(text -> text.startsWith(RESULT_PREFIX)).findFirst().orElse(null);
-    if (line == null) { throw new IOException("Peer " + kind + " failed:\n" + Files.readString(logFile)); }
-    Result result = Json.decodeValue(line.substring(RESULT_PREFIX.length()).getBytes(UTF_8), Result.class);
+    String line =
+        process
+            .inputReader(UTF_8)
+            .lines()
+            .filter(text -> text.startsWith(RESULT_PREFIX))
+            .findFirst()
+            .orElse(null);
+    if (line == null) {
+      throw new IOException("Peer " + kind + " failed:\n" + Files.readString(logFile));
+    }
+    Result result =
+        Json.decodeValue(line.substring(RESULT_PREFIX.length()).getBytes(UTF_8), Result.class);
     if (kind.equals("comet") && !requireNonNull(result.plan()).contains("CometIcebergWrite")) {
-      throw new IOException("Comet's native writer did not run:\n" + result.plan() + Files.readString(logFile));
+      throw new IOException(
+          "Comet's native writer did not run:\n" + result.plan() + Files.readString(logFile));
     }
     return result;
   }
 
-  @Override public void close() { process.destroyForcibly().onExit().join(); }
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
 }

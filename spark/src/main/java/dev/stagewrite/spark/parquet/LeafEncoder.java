@@ -1,20 +1,21 @@
 package dev.stagewrite.spark.parquet;
 
-import org.apache.parquet.io.api.Binary;
-import org.apache.spark.sql.types.ByteType;
+import dev.stagewrite.core.StagewriteException;
+import java.util.stream.Stream;
+import org.apache.iceberg.FieldMetrics;
+import org.apache.iceberg.util.DecimalUtil;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.spark.sql.types.ByteType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
-import org.apache.iceberg.FieldMetrics;
 import org.apache.spark.sql.types.ShortType;
-import dev.stagewrite.core.StagewriteException;
-import java.util.stream.Stream;
 import org.apache.spark.sql.types.StringType;
-import org.apache.iceberg.util.DecimalUtil;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.unsafe.types.UTF8String;
+
 /** Encodes the values of one Parquet column. */
 final class LeafEncoder {
   private final int fieldId;
@@ -22,8 +23,10 @@ final class LeafEncoder {
   private final ColumnDescriptor descriptor;
   private final PrimitiveTypeName physicalType;
   private final int level;
+
   @SuppressWarnings("NullAway.Init") // Set before the first row of each row group.
   private ColumnWriter writer;
+
   private long nullCount;
   private long nanCount;
   private long numberCount;
@@ -38,60 +41,137 @@ final class LeafEncoder {
     this.level = descriptor.getMaxDefinitionLevel();
   }
 
-  void setColumnStore(ColumnWriteStore store) { writer = store.getColumnWriter(descriptor); }
+  void setColumnStore(ColumnWriteStore store) {
+    writer = store.getColumnWriter(descriptor);
+  }
 
   void encodeNull(int repetitionLevel, int definitionLevel) {
     if (definitionLevel == level) {
-      throw StagewriteException.ofInvalidInput("Column '%s' is required, but a row holds NULL", columnName);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' is required, but a row holds NULL", columnName);
     }
     nullCount++;
     writer.writeNull(repetitionLevel, definitionLevel);
   }
 
   RowEncoder.ValueEncoder createEncoder(DataType type) {
-    if (type instanceof DecimalType decimal) { return createDecimalEncoder(decimal.precision(), decimal.scale()); }
-    if (type instanceof ByteType) { return (parent, ordinal, repetition) -> writer.write(parent.getByte(ordinal), repetition, level); }
-    if (type instanceof ShortType) { return (parent, ordinal, repetition) -> writer.write(parent.getShort(ordinal), repetition, level); }
-    if (type instanceof StringType) { return (parent, ordinal, repetition) -> encodeString(parent.getUTF8String(ordinal), repetition); }
+    if (type instanceof DecimalType decimal) {
+      return createDecimalEncoder(decimal.precision(), decimal.scale());
+    }
+    if (type instanceof ByteType) {
+      return (parent, ordinal, repetition) ->
+          writer.write(parent.getByte(ordinal), repetition, level);
+    }
+    if (type instanceof ShortType) {
+      return (parent, ordinal, repetition) ->
+          writer.write(parent.getShort(ordinal), repetition, level);
+    }
+    if (type instanceof StringType) {
+      return (parent, ordinal, repetition) ->
+          encodeString(parent.getUTF8String(ordinal), repetition);
+    }
     return switch (physicalType) {
-      case BOOLEAN -> (parent, ordinal, repetition) -> writer.write(parent.getBoolean(ordinal), repetition, level);
-      case INT32 -> (parent, ordinal, repetition) -> writer.write(parent.getInt(ordinal), repetition, level);
-      case INT64 -> (parent, ordinal, repetition) -> writer.write(parent.getLong(ordinal), repetition, level);
-      case FLOAT -> (parent, ordinal, repetition) -> { float value = parent.getFloat(ordinal); updateBounds(value); writer.write(value, repetition, level); };
-      case DOUBLE -> (parent, ordinal, repetition) -> { double value = parent.getDouble(ordinal); updateBounds(value); writer.write(value, repetition, level); };
-      case BINARY -> (parent, ordinal, repetition) -> writer.write(Binary.fromReusedByteArray(parent.getBinary(ordinal)), repetition, level);
-      case INT96, FIXED_LEN_BYTE_ARRAY -> throw new IllegalArgumentException("Column '" + columnName + "' of type " + type.sql() + " cannot be encoded as " + physicalType);
+      case BOOLEAN ->
+          (parent, ordinal, repetition) ->
+              writer.write(parent.getBoolean(ordinal), repetition, level);
+      case INT32 ->
+          (parent, ordinal, repetition) -> writer.write(parent.getInt(ordinal), repetition, level);
+      case INT64 ->
+          (parent, ordinal, repetition) -> writer.write(parent.getLong(ordinal), repetition, level);
+      case FLOAT ->
+          (parent, ordinal, repetition) -> {
+            float value = parent.getFloat(ordinal);
+            updateBounds(value);
+            writer.write(value, repetition, level);
+          };
+      case DOUBLE ->
+          (parent, ordinal, repetition) -> {
+            double value = parent.getDouble(ordinal);
+            updateBounds(value);
+            writer.write(value, repetition, level);
+          };
+      case BINARY ->
+          (parent, ordinal, repetition) ->
+              writer.write(
+                  Binary.fromReusedByteArray(parent.getBinary(ordinal)), repetition, level);
+      case INT96, FIXED_LEN_BYTE_ARRAY ->
+          throw new IllegalArgumentException(
+              "Column '"
+                  + columnName
+                  + "' of type "
+                  + type.sql()
+                  + " cannot be encoded as "
+                  + physicalType);
     };
   }
 
   private RowEncoder.ValueEncoder createDecimalEncoder(int precision, int scale) {
-    if (physicalType == PrimitiveTypeName.INT32) { return (parent, ordinal, repetition) -> writer.write(Math.toIntExact(parent.getDecimal(ordinal, precision, scale).toUnscaledLong()), repetition, level); }
-    if (physicalType == PrimitiveTypeName.INT64) { return (parent, ordinal, repetition) -> writer.write(parent.getDecimal(ordinal, precision, scale).toUnscaledLong(), repetition, level); }
+    if (physicalType == PrimitiveTypeName.INT32) {
+      return (parent, ordinal, repetition) ->
+          writer.write(
+              Math.toIntExact(parent.getDecimal(ordinal, precision, scale).toUnscaledLong()),
+              repetition,
+              level);
+    }
+    if (physicalType == PrimitiveTypeName.INT64) {
+      return (parent, ordinal, repetition) ->
+          writer.write(
+              parent.getDecimal(ordinal, precision, scale).toUnscaledLong(), repetition, level);
+    }
     byte[] buffer = new byte[descriptor.getPrimitiveType().getTypeLength()];
-    return (parent, ordinal, repetition) -> writer.write(Binary.fromReusedByteArray(DecimalUtil.toReusedFixLengthBytes(precision, scale, parent.getDecimal(ordinal, precision, scale).toJavaBigDecimal(), buffer)), repetition, level);
+    return (parent, ordinal, repetition) ->
+        writer.write(
+            Binary.fromReusedByteArray(
+                DecimalUtil.toReusedFixLengthBytes(
+                    precision,
+                    scale,
+                    parent.getDecimal(ordinal, precision, scale).toJavaBigDecimal(),
+                    buffer)),
+            repetition,
+            level);
   }
 
   /** Spark allows any bytes in a string; Parquet readers and Iceberg's bounds require UTF-8. */
   private void encodeString(UTF8String value, int repetitionLevel) {
     byte[] bytes = value.getBytes();
     int combinedBits = 0;
-    for (byte item : bytes) { combinedBits |= item; }
+    for (byte item : bytes) {
+      combinedBits |= item;
+    }
     if (combinedBits < 0 && !value.isValid()) {
-      throw StagewriteException.ofInvalidInput("Column '%s' holds a string that is not valid UTF-8. Cast it to BINARY, or apply make_valid_utf8", columnName);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' holds a string that is not valid UTF-8. Cast it to BINARY, or apply make_valid_utf8",
+          columnName);
     }
     writer.write(Binary.fromReusedByteArray(bytes), repetitionLevel, level);
   }
 
   /** {@code Math.min} and {@code Math.max} order -0.0 before 0.0, as Iceberg does. */
   private void updateBounds(double value) {
-    if (Double.isNaN(value)) { nanCount++; } else { numberCount++; minimum = Math.min(minimum, value); maximum = Math.max(maximum, value); }
+    if (Double.isNaN(value)) {
+      nanCount++;
+    } else {
+      numberCount++;
+      minimum = Math.min(minimum, value);
+      maximum = Math.max(maximum, value);
+    }
   }
 
-  /** Returns the statistics that the Parquet footer lacks: the NaN count, and bounds without NaN. */
+  /**
+   * Returns the statistics that the Parquet footer lacks: the NaN count, and bounds without NaN.
+   */
   Stream<FieldMetrics<?>> getFloatingPointMetrics() {
-    if (physicalType != PrimitiveTypeName.FLOAT && physicalType != PrimitiveTypeName.DOUBLE) { return Stream.empty(); }
+    if (physicalType != PrimitiveTypeName.FLOAT && physicalType != PrimitiveTypeName.DOUBLE) {
+      return Stream.empty();
+    }
     long valueCount = nullCount + nanCount + numberCount;
-    if (numberCount == 0) { return Stream.of(new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount)); }
-    return Stream.of(physicalType == PrimitiveTypeName.FLOAT ? new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount, (float) minimum, (float) maximum) : new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount, minimum, maximum));
+    if (numberCount == 0) {
+      return Stream.of(new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount));
+    }
+    return Stream.of(
+        physicalType == PrimitiveTypeName.FLOAT
+            ? new FieldMetrics<>(
+                fieldId, valueCount, nullCount, nanCount, (float) minimum, (float) maximum)
+            : new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount, minimum, maximum));
   }
 }

@@ -1,55 +1,91 @@
 package dev.stagewrite.spark.parquet;
 
 import dev.stagewrite.core.job.Attempt;
-import java.nio.ByteBuffer;
-import java.io.Closeable;
 import dev.stagewrite.core.job.FileMetrics;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.apache.spark.sql.catalyst.InternalRow;
-import java.util.List;
-import org.apache.iceberg.Metrics;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.stagewrite.core.storage.Payload;
-import org.apache.iceberg.Schema;
 import dev.stagewrite.core.job.StagedFile;
-import org.apache.spark.sql.types.StructType;
+import dev.stagewrite.core.storage.Payload;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.TreeSet;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.parquet.Parquet;
-/** One data file while it is written. Its row group is in memory, and its finished part in a temporary file. */
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One data file while it is written. Its row group is in memory, and its finished part in a
+ * temporary file.
+ */
 public final class ParquetOutput implements Closeable {
   private final Path path;
   private final Schema schema;
   private final FileAppender<InternalRow> appender;
 
-  /** Starts a file at {@code path} for rows of {@code sparkSchema}, whose columns are matched to {@code schema} by name. */
+  /**
+   * Starts a file at {@code path} for rows of {@code sparkSchema}, whose columns are matched to
+   * {@code schema} by name.
+   */
   public ParquetOutput(Path path, Schema schema, StructType sparkSchema) throws IOException {
     this.path = path;
     this.schema = schema;
-    this.appender = Parquet.write(org.apache.iceberg.Files.localOutput(path.toFile())).schema(schema).set(TableProperties.PARQUET_COMPRESSION, "zstd")
-        .createWriterFunc(messageType -> new RowEncoder(schema, sparkSchema, messageType)).build();
+    this.appender =
+        Parquet.write(org.apache.iceberg.Files.localOutput(path.toFile()))
+            .schema(schema)
+            .set(TableProperties.PARQUET_COMPRESSION, "zstd")
+            .createWriterFunc(messageType -> new RowEncoder(schema, sparkSchema, messageType))
+            .build();
   }
 
   /** Encodes a row, which the caller may reuse afterwards. */
-  public void appendRow(InternalRow row) { appender.add(row); }
+  public void appendRow(InternalRow row) {
+    appender.add(row);
+  }
 
   /** Returns an estimate of the file's size. */
-  public long getSizeBytes() { return appender.length(); }
+  public long getSizeBytes() {
+    return appender.length();
+  }
 
   /** Finishes the file and writes it to the store as part of {@code attempt}. */
-  public StagedFile upload(Attempt attempt, List<@Nullable ByteBuffer> partitionValues) throws IOException {
+  public StagedFile upload(Attempt attempt, List<@Nullable ByteBuffer> partitionValues)
+      throws IOException {
     appender.close();
     Metrics metrics = appender.metrics();
-    List<FileMetrics.Column> columns = new TreeSet<>(schema.idToName().keySet()).stream().filter(metrics.columnSizes()::containsKey)
-        .map(id -> new FileMetrics.Column(id, metrics.columnSizes().get(id), metrics.valueCounts().get(id), metrics.nullValueCounts().get(id), metrics.nanValueCounts().get(id), metrics.lowerBounds().get(id), metrics.upperBounds().get(id))).toList();
-    return attempt.writeFile(Payload.ofFile(path), new FileMetrics(metrics.recordCount(), partitionValues, columns, appender.splitOffsets()));
+    List<FileMetrics.Column> columns =
+        new TreeSet<>(schema.idToName().keySet())
+            .stream()
+                .filter(metrics.columnSizes()::containsKey)
+                .map(
+                    id ->
+                        new FileMetrics.Column(
+                            id,
+                            metrics.columnSizes().get(id),
+                            metrics.valueCounts().get(id),
+                            metrics.nullValueCounts().get(id),
+                            metrics.nanValueCounts().get(id),
+                            metrics.lowerBounds().get(id),
+                            metrics.upperBounds().get(id)))
+                .toList();
+    return attempt.writeFile(
+        Payload.ofFile(path),
+        new FileMetrics(metrics.recordCount(), partitionValues, columns, appender.splitOffsets()));
   }
 
   /** Releases the encoder and deletes the temporary file. */
-  @Override public void close() throws IOException {
-    try { appender.close(); } finally { Files.deleteIfExists(path); }
+  @Override
+  public void close() throws IOException {
+    try {
+      appender.close();
+    } finally {
+      Files.deleteIfExists(path);
+    }
   }
 }

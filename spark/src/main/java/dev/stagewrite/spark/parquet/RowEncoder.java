@@ -1,24 +1,25 @@
 package dev.stagewrite.spark.parquet;
 
-import org.apache.spark.sql.catalyst.util.ArrayData;
 import java.util.ArrayList;
-import org.apache.spark.sql.types.ArrayType;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.spark.sql.types.DataType;
-import org.apache.iceberg.FieldMetrics;
-import org.apache.spark.sql.catalyst.InternalRow;
 import java.util.List;
-import org.apache.spark.sql.catalyst.util.MapData;
-import org.apache.spark.sql.types.MapType;
-import org.apache.parquet.schema.MessageType;
-import org.apache.iceberg.Schema;
-import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
 import java.util.stream.Stream;
-import org.apache.spark.sql.types.StructType;
-import org.apache.iceberg.types.Types;
+import org.apache.iceberg.FieldMetrics;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.parquet.ParquetValueWriter;
 import org.apache.iceberg.parquet.TripleWriter;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.util.ArrayData;
+import org.apache.spark.sql.catalyst.util.MapData;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructType;
+
 /** Splits Spark rows into Parquet columns with repetition and definition levels, without boxing. */
 final class RowEncoder implements ParquetValueWriter<InternalRow> {
   private final Schema schema;
@@ -27,17 +28,31 @@ final class RowEncoder implements ParquetValueWriter<InternalRow> {
   private final FieldsEncoder root;
 
   /** Encodes a non-null value. */
-  interface ValueEncoder { void encodeValue(SpecializedGetters parent, int ordinal, int repetitionLevel); }
+  interface ValueEncoder {
+    void encodeValue(SpecializedGetters parent, int ordinal, int repetitionLevel);
+  }
 
-  private interface FieldsEncoder { void encodeFields(InternalRow row, int repetitionLevel); }
+  private interface FieldsEncoder {
+    void encodeFields(InternalRow row, int repetitionLevel);
+  }
 
-  /** A field with the columns below it; {@code parentLevel} is the definition level that marks it as null. */
+  /**
+   * A field with the columns below it; {@code parentLevel} is the definition level that marks it as
+   * null.
+   */
   private record Field(ValueEncoder encoder, List<LeafEncoder> leaves, int parentLevel) {
     void encodeField(SpecializedGetters parent, int ordinal, int repetitionLevel) {
-      if (parent.isNullAt(ordinal)) { encodeNulls(repetitionLevel, parentLevel); } else { encoder.encodeValue(parent, ordinal, repetitionLevel); }
+      if (parent.isNullAt(ordinal)) {
+        encodeNulls(repetitionLevel, parentLevel);
+      } else {
+        encoder.encodeValue(parent, ordinal, repetitionLevel);
+      }
     }
+
     void encodeNulls(int repetitionLevel, int definitionLevel) {
-      for (LeafEncoder leaf : leaves) { leaf.encodeNull(repetitionLevel, definitionLevel); }
+      for (LeafEncoder leaf : leaves) {
+        leaf.encodeNull(repetitionLevel, definitionLevel);
+      }
     }
   }
 
@@ -47,58 +62,97 @@ final class RowEncoder implements ParquetValueWriter<InternalRow> {
     this.root = createFieldsEncoder(schema.asStruct(), sparkSchema, 0, 0);
   }
 
-  private FieldsEncoder createFieldsEncoder(Types.StructType struct, StructType sparkType, int definitionLevel, int depth) {
+  private FieldsEncoder createFieldsEncoder(
+      Types.StructType struct, StructType sparkType, int definitionLevel, int depth) {
     Field[] fields = new Field[struct.fields().size()];
     int[] ordinals = new int[fields.length];
     for (int index = 0; index < fields.length; index++) {
       Types.NestedField field = struct.fields().get(index);
       ordinals[index] = sparkType.fieldIndex(field.name());
-      fields[index] = createField(field, sparkType.fields()[ordinals[index]].dataType(), definitionLevel, depth);
+      fields[index] =
+          createField(
+              field, sparkType.fields()[ordinals[index]].dataType(), definitionLevel, depth);
     }
     return (row, repetitionLevel) -> {
-      for (int index = 0; index < fields.length; index++) { fields[index].encodeField(row, ordinals[index], repetitionLevel); }
+      for (int index = 0; index < fields.length; index++) {
+        fields[index].encodeField(row, ordinals[index], repetitionLevel);
+      }
     };
   }
 
   /** {@code depth} is the number of lists and maps around the field. */
-  private Field createField(Types.NestedField field, DataType sparkType, int parentLevel, int depth) {
+  private Field createField(
+      Types.NestedField field, DataType sparkType, int parentLevel, int depth) {
     int firstLeafIndex = leaves.size();
     int level = parentLevel + (field.isOptional() ? 1 : 0);
     ValueEncoder encoder;
     if (sparkType instanceof StructType struct) {
       FieldsEncoder fields = createFieldsEncoder(field.type().asStructType(), struct, level, depth);
       int fieldCount = struct.size();
-      encoder = (parent, ordinal, repetitionLevel) -> fields.encodeFields(parent.getStruct(ordinal, fieldCount), repetitionLevel);
+      encoder =
+          (parent, ordinal, repetitionLevel) ->
+              fields.encodeFields(parent.getStruct(ordinal, fieldCount), repetitionLevel);
     } else if (sparkType instanceof ArrayType array) {
-      Field element = createField(field.type().asListType().fields().get(0), array.elementType(), level + 1, depth + 1);
-      encoder = (parent, ordinal, repetitionLevel) -> encodeElements(element, parent.getArray(ordinal), repetitionLevel, level, depth);
+      Field element =
+          createField(
+              field.type().asListType().fields().get(0), array.elementType(), level + 1, depth + 1);
+      encoder =
+          (parent, ordinal, repetitionLevel) ->
+              encodeElements(element, parent.getArray(ordinal), repetitionLevel, level, depth);
     } else if (sparkType instanceof MapType map) {
-      Field key = createField(field.type().asMapType().fields().get(0), map.keyType(), level + 1, depth + 1);
-      Field value = createField(field.type().asMapType().fields().get(1), map.valueType(), level + 1, depth + 1);
-      encoder = (parent, ordinal, repetitionLevel) -> {
-        MapData entries = parent.getMap(ordinal);
-        encodeElements(key, entries.keyArray(), repetitionLevel, level, depth);
-        encodeElements(value, entries.valueArray(), repetitionLevel, level, depth);
-      };
+      Field key =
+          createField(
+              field.type().asMapType().fields().get(0), map.keyType(), level + 1, depth + 1);
+      Field value =
+          createField(
+              field.type().asMapType().fields().get(1), map.valueType(), level + 1, depth + 1);
+      encoder =
+          (parent, ordinal, repetitionLevel) -> {
+            MapData entries = parent.getMap(ordinal);
+            encodeElements(key, entries.keyArray(), repetitionLevel, level, depth);
+            encodeElements(value, entries.valueArray(), repetitionLevel, level, depth);
+          };
     } else {
-      LeafEncoder leaf = new LeafEncoder(field.fieldId(), schema.findColumnName(field.fieldId()), descriptors.get(firstLeafIndex));
+      LeafEncoder leaf =
+          new LeafEncoder(
+              field.fieldId(),
+              schema.findColumnName(field.fieldId()),
+              descriptors.get(firstLeafIndex));
       leaves.add(leaf);
       encoder = leaf.createEncoder(sparkType);
     }
-    return new Field(encoder, List.copyOf(leaves.subList(firstLeafIndex, leaves.size())), parentLevel);
+    return new Field(
+        encoder, List.copyOf(leaves.subList(firstLeafIndex, leaves.size())), parentLevel);
   }
 
-  private static void encodeElements(Field element, ArrayData values, int repetitionLevel, int emptyLevel, int depth) {
-    if (values.numElements() == 0) { element.encodeNulls(repetitionLevel, emptyLevel); }
-    for (int index = 0; index < values.numElements(); index++) { element.encodeField(values, index, index == 0 ? repetitionLevel : depth + 1); }
+  private static void encodeElements(
+      Field element, ArrayData values, int repetitionLevel, int emptyLevel, int depth) {
+    if (values.numElements() == 0) {
+      element.encodeNulls(repetitionLevel, emptyLevel);
+    }
+    for (int index = 0; index < values.numElements(); index++) {
+      element.encodeField(values, index, index == 0 ? repetitionLevel : depth + 1);
+    }
   }
 
-  @Override public void write(int repetitionLevel, InternalRow row) { root.encodeFields(row, repetitionLevel); }
+  @Override
+  public void write(int repetitionLevel, InternalRow row) {
+    root.encodeFields(row, repetitionLevel);
+  }
 
   /** Only an enclosing writer needs the columns, and this one is the root. */
-  @Override public List<TripleWriter<?>> columns() { return List.of(); }
+  @Override
+  public List<TripleWriter<?>> columns() {
+    return List.of();
+  }
 
-  @Override public void setColumnStore(ColumnWriteStore store) { leaves.forEach(leaf -> leaf.setColumnStore(store)); }
+  @Override
+  public void setColumnStore(ColumnWriteStore store) {
+    leaves.forEach(leaf -> leaf.setColumnStore(store));
+  }
 
-  @Override public Stream<FieldMetrics<?>> metrics() { return leaves.stream().flatMap(LeafEncoder::getFloatingPointMetrics); }
+  @Override
+  public Stream<FieldMetrics<?>> metrics() {
+    return leaves.stream().flatMap(LeafEncoder::getFloatingPointMetrics);
+  }
 }

@@ -1,17 +1,21 @@
 package dev.stagewrite.spark.task;
 
 import java.io.IOException;
-import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.sql.types.StructType;
 import org.apache.spark.TaskContext;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.collection.unsafe.sort.PrefixComparators;
+import org.apache.spark.util.collection.unsafe.sort.RecordComparator;
 import org.apache.spark.util.collection.unsafe.sort.UnsafeExternalSorter;
 import org.apache.spark.util.collection.unsafe.sort.UnsafeSorterIterator;
-import org.apache.spark.util.collection.unsafe.sort.RecordComparator;
-/** Groups rows by partition index in Spark's execution memory. Spark spills it, and frees it when the task ends. */
+
+/**
+ * Groups rows by partition index in Spark's execution memory. Spark spills it, and frees it when
+ * the task ends.
+ */
 final class RowSorter {
   private static final int INITIAL_CAPACITY = 4096;
   private final int columnCount;
@@ -19,11 +23,22 @@ final class RowSorter {
   private final UnsafeExternalSorter sorter;
 
   /** Receives a row that is valid only during the call. */
-  interface RowConsumer { void acceptRow(int partitionIndex, InternalRow row) throws IOException; }
+  interface RowConsumer {
+    void acceptRow(int partitionIndex, InternalRow row) throws IOException;
+  }
 
   /** The sort prefix is the whole key, so rows with equal prefixes are equal. */
   private static final class EqualRecords extends RecordComparator {
-    @Override public int compare(Object left, long leftOffset, int leftLength, Object right, long rightOffset, int rightLength) { return 0; }
+    @Override
+    public int compare(
+        Object left,
+        long leftOffset,
+        int leftLength,
+        Object right,
+        long rightOffset,
+        int rightLength) {
+      return 0;
+    }
   }
 
   RowSorter(StructType schema) {
@@ -31,12 +46,29 @@ final class RowSorter {
     SparkEnv environment = SparkEnv.get();
     columnCount = schema.size();
     projection = UnsafeProjection.create(schema);
-    sorter = UnsafeExternalSorter.create(context.taskMemoryManager(), environment.blockManager(), environment.serializerManager(), context, EqualRecords::new, PrefixComparators.LONG, INITIAL_CAPACITY, context.taskMemoryManager().pageSizeBytes(), Integer.MAX_VALUE, Long.MAX_VALUE, /* canUseRadixSort= */ true);
+    sorter =
+        UnsafeExternalSorter.create(
+            context.taskMemoryManager(),
+            environment.blockManager(),
+            environment.serializerManager(),
+            context,
+            EqualRecords::new,
+            PrefixComparators.LONG,
+            INITIAL_CAPACITY,
+            context.taskMemoryManager().pageSizeBytes(),
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE,
+            /* canUseRadixSort= */ true);
   }
 
   void insertRow(int partitionIndex, InternalRow row) throws IOException {
     UnsafeRow record = row instanceof UnsafeRow unsafeRow ? unsafeRow : projection.apply(row);
-    sorter.insertRecord(record.getBaseObject(), record.getBaseOffset(), record.getSizeInBytes(), partitionIndex, /* prefixIsNull= */ false);
+    sorter.insertRecord(
+        record.getBaseObject(),
+        record.getBaseOffset(),
+        record.getSizeInBytes(),
+        partitionIndex,
+        /* prefixIsNull= */ false);
   }
 
   void forEachRow(RowConsumer consumer) throws IOException {

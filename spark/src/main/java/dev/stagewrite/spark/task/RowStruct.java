@@ -1,15 +1,16 @@
 package dev.stagewrite.spark.task;
-import org.apache.spark.sql.types.Decimal;
 
 import java.nio.ByteBuffer;
-import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.catalyst.InternalRow;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.apache.iceberg.StructLike;
-import org.apache.spark.sql.types.StructType;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
+
 /** Presents a Spark row to Iceberg's partition transforms, in the table's column order. */
 final class RowStruct implements StructLike {
   private final List<Types.NestedField> fields;
@@ -23,25 +24,40 @@ final class RowStruct implements StructLike {
     this.ordinals = fields.stream().mapToInt(field -> sparkType.fieldIndex(field.name())).toArray();
   }
 
-  RowStruct wrapRow(InternalRow newRow) { row = newRow; return this; }
+  RowStruct wrapRow(InternalRow newRow) {
+    row = newRow;
+    return this;
+  }
 
-  @Override public int size() { return ordinals.length; }
+  @Override
+  public int size() {
+    return ordinals.length;
+  }
 
-  @Override public <T> @Nullable T get(int index, Class<T> javaClass) {
+  @Override
+  public <T> @Nullable T get(int index, Class<T> javaClass) {
     int ordinal = ordinals[index];
-    if (row.isNullAt(ordinal)) { return null; }
+    if (row.isNullAt(ordinal)) {
+      return null;
+    }
     DataType valueType = sparkType.fields()[ordinal].dataType();
     Type type = fields.get(index).type();
     Object value = row.get(ordinal, valueType);
-    return javaClass.cast(switch (type.typeId()) {
-      case INTEGER -> Integer.valueOf(((Number) value).intValue());
-      case STRING -> value.toString();
-      case BINARY -> ByteBuffer.wrap(((byte[]) value).clone());
-      case DECIMAL -> ((Decimal) value).toJavaBigDecimal();
-      case STRUCT -> new RowStruct(type.asStructType(), (StructType) valueType).wrapRow((InternalRow) value);
-      default -> value;
-    });
+    return javaClass.cast(
+        switch (type.typeId()) {
+          case INTEGER -> Integer.valueOf(((Number) value).intValue());
+          case STRING -> value.toString();
+          case BINARY -> ByteBuffer.wrap(((byte[]) value).clone());
+          case DECIMAL -> ((Decimal) value).toJavaBigDecimal();
+          case STRUCT ->
+              new RowStruct(type.asStructType(), (StructType) valueType)
+                  .wrapRow((InternalRow) value);
+          default -> value;
+        });
   }
 
-  @Override public <T> void set(int index, T value) { throw new UnsupportedOperationException("RowStruct is read-only"); }
+  @Override
+  public <T> void set(int index, T value) {
+    throw new UnsupportedOperationException("RowStruct is read-only");
+  }
 }

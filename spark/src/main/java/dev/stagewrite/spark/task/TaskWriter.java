@@ -1,32 +1,35 @@
 package dev.stagewrite.spark.task;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.spark.parquet.ParquetOutput;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import org.apache.iceberg.types.Conversions;
-import org.apache.spark.sql.connector.write.DataWriter;
 import java.util.HashMap;
-import java.io.IOException;
-import org.apache.spark.sql.catalyst.InternalRow;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.spark.parquet.ParquetOutput;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
-import java.nio.file.Path;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.sql.types.StructType;
-import org.apache.spark.TaskContext;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import static java.util.Objects.requireNonNull;
+import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes one Spark partition as one attempt, in bounded memory and for rows in any order.
  *
- * <p>The first table partitions that occur are written directly. Rows of further partitions are sorted, with spilling, and written at the end.
+ * <p>The first table partitions that occur are written directly. Rows of further partitions are
+ * sorted, with spilling, and written at the end.
  */
 final class TaskWriter implements DataWriter<InternalRow> {
   private static final int DIRECT_PARTITION_LIMIT = 16;
@@ -50,10 +53,19 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private static final class Partition {
     private final int index;
     private final PartitionKey key;
-    private Partition(int index, PartitionKey key) { this.index = index; this.key = key; }
+
+    private Partition(int index, PartitionKey key) {
+      this.index = index;
+      this.key = key;
+    }
   }
 
-  TaskWriter(Attempt attempt, int stageAttempt, PartitionSpec spec, StructType schema, long targetFileSizeBytes) {
+  TaskWriter(
+      Attempt attempt,
+      int stageAttempt,
+      PartitionSpec spec,
+      StructType schema,
+      long targetFileSizeBytes) {
     this.attempt = attempt;
     this.stageAttempt = stageAttempt;
     this.spec = spec;
@@ -63,12 +75,15 @@ final class TaskWriter implements DataWriter<InternalRow> {
     this.rowStruct = new RowStruct(spec.schema().asStruct(), schema);
   }
 
-  @Override public void write(InternalRow row) throws IOException {
+  @Override
+  public void write(InternalRow row) throws IOException {
     Partition partition = findPartition(row);
     if (partition.index < DIRECT_PARTITION_LIMIT) {
       appendRow(partition, row);
     } else {
-      if (deferredRows == null) { deferredRows = new RowSorter(schema); }
+      if (deferredRows == null) {
+        deferredRows = new RowSorter(schema);
+      }
       deferredRows.insertRow(partition.index, row);
     }
   }
@@ -89,21 +104,29 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private void appendRow(Partition partition, InternalRow row) throws IOException {
     ParquetOutput file = openFiles.get(partition);
     if (file == null) {
-      Path path = SparkEnv.get().blockManager().diskBlockManager().createTempLocalBlock()._2().toPath();
+      Path path =
+          SparkEnv.get().blockManager().diskBlockManager().createTempLocalBlock()._2().toPath();
       file = new ParquetOutput(path, spec.schema(), schema);
       openFiles.put(partition, file);
     }
     file.appendRow(row);
     // Open files are buffered in memory, so the target size bounds their sum.
-    if (++rowCount % SIZE_CHECK_INTERVAL_ROWS == 0 && openFiles.values().stream().mapToLong(ParquetOutput::getSizeBytes).sum() >= targetFileSizeBytes) {
-      uploadFile(Collections.max(openFiles.entrySet(), Comparator.comparingLong(entry -> entry.getValue().getSizeBytes())).getKey());
+    if (++rowCount % SIZE_CHECK_INTERVAL_ROWS == 0
+        && openFiles.values().stream().mapToLong(ParquetOutput::getSizeBytes).sum()
+            >= targetFileSizeBytes) {
+      uploadFile(
+          Collections.max(
+                  openFiles.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().getSizeBytes()))
+              .getKey());
     }
   }
 
   private void uploadFile(Partition partition) throws IOException {
     List<@Nullable ByteBuffer> values = new ArrayList<>();
     for (Types.NestedField field : spec.partitionType().fields()) {
-      values.add(Conversions.toByteBuffer(field.type(), partition.key.get(values.size(), Object.class)));
+      values.add(
+          Conversions.toByteBuffer(field.type(), partition.key.get(values.size(), Object.class)));
     }
     try (ParquetOutput file = requireNonNull(openFiles.remove(partition))) {
       sizeBytes += file.upload(attempt, values).sizeBytes();
@@ -111,16 +134,22 @@ final class TaskWriter implements DataWriter<InternalRow> {
   }
 
   private void uploadOpenFiles() throws IOException {
-    for (Partition partition : List.copyOf(openFiles.keySet())) { uploadFile(partition); }
+    for (Partition partition : List.copyOf(openFiles.keySet())) {
+      uploadFile(partition);
+    }
   }
 
-  @Override public WriterCommitMessage commit() throws IOException {
+  @Override
+  public WriterCommitMessage commit() throws IOException {
     if (deferredRows != null) {
-      deferredRows.forEachRow((partitionIndex, row) -> {
-        Partition partition = partitions.get(partitionIndex);
-        if (!openFiles.containsKey(partition)) { uploadOpenFiles(); }
-        appendRow(partition, row);
-      });
+      deferredRows.forEachRow(
+          (partitionIndex, row) -> {
+            Partition partition = partitions.get(partitionIndex);
+            if (!openFiles.containsKey(partition)) {
+              uploadOpenFiles();
+            }
+            appendRow(partition, row);
+          });
     }
     uploadOpenFiles();
     // The result is the same whether this attempt or an earlier one of its generation won.
@@ -131,10 +160,14 @@ final class TaskWriter implements DataWriter<InternalRow> {
   }
 
   /** Deletes nothing from the store: this attempt's record may have won. */
-  @Override public void abort() {}
+  @Override
+  public void abort() {}
 
-  @Override public void close() throws IOException {
-    for (ParquetOutput file : openFiles.values()) { file.close(); }
+  @Override
+  public void close() throws IOException {
+    for (ParquetOutput file : openFiles.values()) {
+      file.close();
+    }
     openFiles.clear();
   }
 }
