@@ -59,9 +59,13 @@ final class SparkTypes {
       }
       fields.add(
           Types.NestedField.optional(
-              ++lastFieldId, field.name(), convertType(field.dataType(), path)));
+              allocateFieldId(), field.name(), convertType(field.dataType(), path)));
     }
     return fields;
+  }
+
+  private int allocateFieldId() {
+    return ++lastFieldId;
   }
 
   private Type convertType(DataType type, String path) {
@@ -76,12 +80,12 @@ final class SparkTypes {
     }
     if (type instanceof ArrayType array) {
       return Types.ListType.ofOptional(
-          ++lastFieldId, convertType(array.elementType(), path + ".element"));
+          allocateFieldId(), convertType(array.elementType(), path + ".element"));
     }
     if (type instanceof MapType map) {
       return Types.MapType.ofOptional(
-          ++lastFieldId,
-          ++lastFieldId,
+          allocateFieldId(),
+          allocateFieldId(),
           convertType(map.keyType(), path + ".key"),
           convertType(map.valueType(), path + ".value"));
     }
