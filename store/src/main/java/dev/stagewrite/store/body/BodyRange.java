@@ -1,0 +1,24 @@
+package dev.stagewrite.store.body;
+
+import dev.stagewrite.store.state.BodyId;
+import java.util.Objects;
+/** A range of bytes of a body. */
+public record BodyRange(BodyId body, long offset, long length) {
+  /** The unit in which bodies are copied through memory. */
+  static final int SEGMENT_BYTES = 2 << 20;
+
+  public BodyRange {
+    Objects.checkFromIndexSize(offset, length, body.sizeBytes());
+  }
+
+  static BodyRange ofWholeBody(BodyId body) { return new BodyRange(body, 0, body.sizeBytes()); }
+
+  /** Returns the first segment of this range. */
+  BodyRange takeSegment() { return new BodyRange(body, offset, Math.min(length, SEGMENT_BYTES)); }
+
+  /** Returns what follows the first segment; it may have length 0. */
+  BodyRange skipSegment() {
+    long skipped = Math.min(length, SEGMENT_BYTES);
+    return new BodyRange(body, offset + skipped, length - skipped);
+  }
+}

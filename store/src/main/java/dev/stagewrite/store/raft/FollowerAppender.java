@@ -1,0 +1,134 @@
+package dev.stagewrite.store.raft;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.stagewrite.store.peer.Operation;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.statemachine.SnapshotInfo;
+/**
+ * Sends the leader's log to one follower. Unlike the default appender of Ratis, it goes back below the follower's acknowledged index when the follower has lost entries, never misses a wake-up, and does not mistake a follower's slow fsync for a lost quorum. See journal/store-raft.md.
+ */
+final class FollowerAppender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+  private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long PROBE_INTERVAL_MILLIS = 200;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final RaftTransport transport;
+  private final int followerIndex;
+  private boolean reachable = true;
+
+  FollowerAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftTransport transport) {
+    super(division, leader, follower);
+    this.transport = transport;
+    followerIndex = RaftTransport.toNodeIndex(follower.getId());
+  }
+
+  @Override public long getCallId() { return CallId.get(); }
+  @Override public Comparator<Long> getCallIdComparator() { return CallId.getComparator(); }
+  @Override public void notifyLogAppender() { wakeUps.release(); }
+
+  @Override public void run() throws InterruptedException {
+    while (isRunning()) {
+      try {
+        if (!reachable) {
+          probeFollower().get();
+          reachable = true;
+          LOGGER.info("{}: the follower is available", getFollower().getName());
+        }
+        wakeUps.drainPermits();
+        SnapshotInfo snapshot = shouldInstallSnapshot();
+        if (snapshot != null) { sendSnapshot(snapshot); } else if (shouldSendAppendEntries()) { sendEntries(); } else {
+          boolean unused = wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        }
+      } catch (IOException | ExecutionException | RuntimeException e) {
+        if (e instanceof RaftLogIOException && isRunning() && shouldInstallSnapshot() == null) { getStateMachine().reportFailure(e); }
+        if (reachable && isRunning()) { LOGGER.warn("{}: cannot replicate: {}", getFollower().getName(), e.getMessage()); }
+        reachable = false;
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private void sendEntries() throws IOException, ExecutionException, InterruptedException {
+    resetHeartbeatTrigger();
+    AppendEntriesRequestProto request = buildRequest();
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
+    getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        if (request.getEntriesCount() > 0) {
+          getFollower().updateMatchIndex(reply.getMatchIndex());
+          getFollower().setNextIndex(reply.getMatchIndex() + 1);
+          getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+      }
+      case INCONSISTENCY -> getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      default -> rejectLeadership(reply.getTerm());
+    }
+  }
+
+  private AppendEntriesRequestProto buildRequest() throws IOException {
+    AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
+    return request != null ? request : newAppendEntriesRequest(CallId.getAndIncrement(), true);
+  }
+
+  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, ExecutionException, InterruptedException {
+    LOGGER.info("{}: sending the snapshot at index {}", getFollower().getName(), snapshot.getIndex());
+    AtomicInteger transferCount = getStateMachine().getOutgoingTransferCount();
+    transferCount.incrementAndGet();
+    try {
+      for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+        getFollower().updateLastRpcSendTime(false);
+        InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(callFollower(Operation.INSTALL_SNAPSHOT, request.toByteArray()));
+        if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) { break; }
+        if (reply.getResult() != InstallSnapshotResult.SUCCESS) { rejectLeadership(reply.getTerm()); }
+      }
+      getFollower().setSnapshotIndex(snapshot.getIndex());
+      getFollower().setAttemptedToInstallSnapshot();
+    } finally { transferCount.decrementAndGet(); }
+  }
+
+  private GroupStateMachine getStateMachine() { return (GroupStateMachine) getServer().getStateMachine(); }
+
+ private void rejectLeadership(long followerTerm) throws IOException {
+    onFollowerTerm(followerTerm);
+    throw new IOException("the follower refused the request at term " + followerTerm);
+  }
+
+  private byte[] callFollower(Operation operation, byte[] content) throws ExecutionException, InterruptedException {
+    CompletableFuture<byte[]> response = transport.sendRequest(followerIndex, operation, content);
+    CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
+    while (true) {
+      try {
+        byte[] reply = response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        getFollower().updateLastRpcResponseTime();
+        return reply;
+      } catch (TimeoutException e) {
+        if (probe.isDone()) { probe = probeFollower().thenRun(getFollower()::updateLastRpcResponseTime); }
+      }
+    }
+  }
+
+  /** Succeeds if the follower takes part in Raft. It does not wait for the follower's disk. */
+  private CompletableFuture<byte[]> probeFollower() { return transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]); }
+}

@@ -1,0 +1,93 @@
+package dev.stagewrite.store.raft;
+
+import dev.stagewrite.store.state.Database;
+import dev.stagewrite.store.disk.DurableFiles;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import static java.util.Objects.requireNonNull;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+/** Keeps snapshots as RocksDB checkpoints in directories named {@code <term>_<index>}. */
+final class SnapshotStorage implements StateMachineStorage {
+  private static final Pattern NAME = Pattern.compile("(\\d+)_(\\d+)");
+  private final Path directory;
+  private final Path transferDirectory;
+  private volatile @Nullable SnapshotInfo latest;
+
+  SnapshotStorage(Path replicaDirectory) {
+    directory = replicaDirectory.resolve("snapshots");
+    transferDirectory = replicaDirectory.resolve("transfers");
+  }
+
+  @Override public void init(RaftStorage storage) throws IOException {
+    DurableFiles.createDirectory(directory);
+    deleteTransfers();
+  }
+
+  @Override public void format() {}
+  @Override public File getSnapshotDir() { return directory.toFile(); }
+  @Override public File getTmpDir() { return transferDirectory.toFile(); }
+  @Override public @Nullable SnapshotInfo getLatestSnapshot() { return latest; }
+
+  /** Makes the newest snapshot on disk the latest, and returns its directory. */
+  synchronized @Nullable Path loadLatestSnapshot() throws IOException {
+    Path newest = null;
+    SnapshotInfo snapshot = null;
+    for (Path path : DurableFiles.listDirectory(directory)) {
+      Matcher name = NAME.matcher(path.getFileName().toString());
+      if (name.matches() && (snapshot == null || Long.parseLong(name.group(2)) > snapshot.getIndex())) {
+        newest = path;
+        // Ratis adds a digest file beside each file that it receives.
+        List<FileInfo> files = DurableFiles.listDirectory(path).stream().filter(file -> !file.toString().endsWith(".md5")).map(file -> new FileInfo(file, null)).toList();
+        snapshot = new FileListSnapshotInfo(files, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
+      }
+    }
+    latest = snapshot;
+    return newest;
+  }
+
+  void writeSnapshot(Database database, TermIndex applied) throws IOException {
+    Path target = getPath(applied);
+    if (!Files.exists(target)) {
+      // RocksDB writes under a temporary name and renames.
+      database.writeCheckpoint(target);
+      DurableFiles.syncPath(directory);
+    }
+    loadLatestSnapshot();
+  }
+
+  @Override public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+    Path retained = getPath(requireNonNull(latest).getTermIndex());
+    for (Path path : DurableFiles.listDirectory(directory)) {
+      if (!path.equals(retained)) { DurableFiles.deleteTree(path); }
+    }
+  }
+
+  /** Makes a received snapshot durable; Ratis deletes the log without doing so. */
+  void syncTransfers() throws IOException { DurableFiles.syncTree(transferDirectory); }
+
+  /** Makes the snapshot that Ratis has just moved into place durable and visible, before it is acknowledged. */
+  void completeTransfer() throws IOException {
+    DurableFiles.syncPath(requireNonNull(directory.getParent()));
+    loadLatestSnapshot();
+  }
+
+  /** Deletes the remains of interrupted transfers. */
+  void deleteTransfers() throws IOException {
+    DurableFiles.deleteTree(transferDirectory);
+    DurableFiles.createDirectory(transferDirectory);
+  }
+
+  private Path getPath(TermIndex termIndex) { return directory.resolve(termIndex.getTerm() + "_" + termIndex.getIndex()); }
+}
