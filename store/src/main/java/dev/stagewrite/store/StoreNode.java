@@ -1,47 +1,122 @@
 package dev.stagewrite.store;
 
 import dev.stagewrite.store.backend.KeyValueStore;
-import dev.stagewrite.store.backend.SingleNodeStore;
-import dev.stagewrite.store.s3.S3Handler;
-import io.vertx.core.Deployable;
-import io.vertx.core.DeploymentOptions;
+import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.PeerSecurity;
+import dev.stagewrite.store.peer.Topology;
+import dev.stagewrite.store.replication.ReplicatedStore;
+import dev.stagewrite.store.s3.S3Server;
+import dev.stagewrite.store.s3.S3ServerOptions;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Supplier;
-import org.rocksdb.RocksDBException;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 
-/** One running node of the store. */
+/** One running node of the store: the S3 API on top of the replicated key-value store. */
 public final class StoreNode implements AutoCloseable {
-  private final Vertx vertx = Vertx.vertx();
-  private final KeyValueStore store;
+  private static final int MAXIMUM_EVENT_LOOP_COUNT = 8;
+  private final Vertx vertx;
+  private final ReplicatedStore store;
+  private final int port;
 
-  /** Opens the data directory and returns once the S3 port is bound. */
-  public StoreNode(Path directory, String host, int port, String accessKey, String secretKey)
-      throws IOException, RocksDBException {
-    store = new SingleNodeStore(vertx, directory);
-    Supplier<Deployable> server =
-        () ->
-            context ->
-                vertx
-                    .createHttpServer(
-                        new HttpServerOptions()
-                            .setHandle100ContinueAutomatically(true)
-                            .setMaxChunkSize(1 << 20))
-                    .requestHandler(new S3Handler(store, accessKey, secretKey))
-                    .listen(port, host);
-    vertx
-        .deployVerticle(
-            server,
-            new DeploymentOptions()
-                .setInstances(Math.min(8, Runtime.getRuntime().availableProcessors())))
-        .await();
+  /**
+   * Opens the data directory and returns once the ports are bound. The node may still be
+   * recovering; see {@link #getHealth}.
+   *
+   * @param variables the environment variables with the credentials and the TLS files
+   */
+  public StoreNode(
+      Path directory, String host, int port, Topology topology, Map<String, String> variables)
+      throws IOException {
+    S3ServerOptions options = S3ServerOptions.fromVariables(host, port, variables);
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(
+                    Math.min(
+                        MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors())));
+    ReplicatedStore opened = null;
+    try {
+      opened =
+          new ReplicatedStore(
+              vertx,
+              directory,
+              host,
+              topology,
+              createPeerSecurity(options, variables),
+              StorageSettings.DEFAULT);
+      store = opened;
+      this.port =
+          S3Server.start(vertx, store, options, createRegistry(store, topology)).await().getPort();
+    } catch (Exception e) {
+      if (opened != null) {
+        opened.close();
+      }
+      vertx.close().await();
+      throw new IOException(
+          "cannot start the store on " + host + ":" + port + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static PeerSecurity createPeerSecurity(
+      S3ServerOptions options, Map<String, String> variables) {
+    S3ServerOptions.TlsFiles tls = options.tls();
+    String authority = variables.getOrDefault("STAGEWRITE_TLS_CA", "");
+    return new PeerSecurity(
+        options.writerKey().secretKey(),
+        tls == null
+            ? null
+            : new PemKeyCertOptions().setCertPath(tls.certificatePath()).setKeyPath(tls.keyPath()),
+        authority.isEmpty() ? null : new PemTrustOptions().addCertPath(authority));
+  }
+
+  private static PrometheusMeterRegistry createRegistry(KeyValueStore store, Topology topology) {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Gauge.builder("stagewrite.store.ready", () -> store.getHealth().ready() ? 1 : 0)
+        .register(registry);
+    Gauge.builder("stagewrite.store.missing.bodies", () -> store.getHealth().missingBodyCount())
+        .register(registry);
+    Map<String, ToLongFunction<KeyValueStore.GroupHealth>> groupGauges =
+        Map.of(
+            "stagewrite.store.leader",
+            group -> group.role().equals("LEADER") ? 1 : 0,
+            "stagewrite.store.backlog.entries",
+            KeyValueStore.GroupHealth::backlogEntryCount);
+    for (int groupIndex : topology.getLocalGroups()) {
+      groupGauges.forEach(
+          (name, value) ->
+              Gauge.builder(
+                      name,
+                      () ->
+                          store.getHealth().groups().stream()
+                              .filter(group -> group.groupIndex() == groupIndex)
+                              .mapToLong(value)
+                              .sum())
+                  .tag("group", Integer.toString(groupIndex))
+                  .register(registry));
+    }
+    return registry;
+  }
+
+  /** Returns the bound S3 port. */
+  public int getPort() {
+    return port;
+  }
+
+  public KeyValueStore.Health getHealth() {
+    return store.getHealth();
   }
 
   @Override
   public void close() {
-    vertx.close().await();
     store.close();
+    vertx.close().await();
   }
 }

@@ -1,16 +1,29 @@
 package dev.stagewrite.cli.node;
 
-import dev.stagewrite.cli.common.Variables;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.store.StoreNode;
+import dev.stagewrite.store.peer.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.rocksdb.RocksDBException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs one store node. */
-@Command(name = "store", description = "Runs one node of the bundled S3 store.")
+@Command(
+    name = "store",
+    description =
+        "Runs one node of the bundled S3 store. Its credentials are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
+    footer = {
+      "",
+      "Example:",
+      "  stagewrite store --directory /data/store --host 0.0.0.0 --port 9000 \\",
+      "    --peers store0:9100,store1:9100,store2:9100 --node-index 0"
+    })
 public final class StoreCommand implements Callable<Integer> {
   @Option(names = "--directory", required = true, description = "The data directory.")
   private Path directory;
@@ -21,18 +34,47 @@ public final class StoreCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The S3 port (default 9000).")
   private int port = 9000;
 
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "<host:port>",
+      description =
+          "All nodes, in the same order on each: one, or at least three. A node uses its port and the next one.")
+  private List<String> peers = List.of();
+
+  @Option(names = "--node-index", description = "The index of this node in --peers, from 0.")
+  private @Nullable Integer nodeIndex;
+
+  @Option(
+      names = "--bucket",
+      description = "A bucket to create if it is missing. The bucket 'warehouse' always exists.")
+  private @Nullable String bucket;
+
   @Override
-  public Integer call() throws IOException, RocksDBException, InterruptedException {
-    StoreNode node =
-        new StoreNode(
-            directory,
-            host,
-            port,
-            Variables.getRequired("AWS_ACCESS_KEY_ID"),
-            Variables.getRequired("AWS_SECRET_ACCESS_KEY"));
-    try (node) {
+  public Integer call() throws IOException, InterruptedException {
+    try (StoreNode node = startNode()) {
+      LoggerFactory.getLogger(StoreCommand.class).info("Serving S3 on {}:{}", host, node.getPort());
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  private StoreNode startNode() throws IOException {
+    if (peers.isEmpty() != (nodeIndex == null)) {
+      throw StagewriteException.ofInvalidInput("--peers and --node-index must be given together");
+    }
+    if (bucket != null && !bucket.equals("warehouse")) {
+      throw StagewriteException.ofInvalidInput("--bucket '%s' must be 'warehouse'", bucket);
+    }
+    try {
+      return new StoreNode(
+          directory,
+          host,
+          port,
+          Topology.parseAddresses(peers, Objects.requireNonNullElse(nodeIndex, 0)),
+          System.getenv());
+    } catch (IllegalArgumentException e) {
+      throw StagewriteException.ofInvalidInput("%s", String.valueOf(e.getMessage()));
+    }
   }
 }

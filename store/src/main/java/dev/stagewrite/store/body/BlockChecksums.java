@@ -1,21 +1,29 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.state.BodyId;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;
-/** Computes the trailer of a body file. The file holds the value, followed by one big-endian CRC32C for each block of it. */
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Computes the trailer of a body file. The file holds the value, followed by one big-endian CRC32C
+ * for each block of it.
+ */
 final class BlockChecksums {
   static final int BLOCK_BYTES = 64 * 1024;
   private final CRC32C checksum = new CRC32C();
   private final Buffer trailer = Buffer.buffer();
   private int blockFillBytes;
 
-  static long computeFileSize(BodyId body) { return body.sizeBytes() + Integer.BYTES * ((body.sizeBytes() + BLOCK_BYTES - 1) / BLOCK_BYTES); }
+  static long computeFileSize(BodyId body) {
+    return body.sizeBytes() + Integer.BYTES * ((body.sizeBytes() + BLOCK_BYTES - 1) / BLOCK_BYTES);
+  }
 
   /** Returns a view of the bytes of {@code data}; the public API of Vert.x would copy them. */
-  static ByteBuffer viewBytes(Buffer data) { return ((BufferInternal) data).getByteBuf().nioBuffer(); }
+  static ByteBuffer viewBytes(Buffer data) {
+    return ((BufferInternal) data).getByteBuf().nioBuffer();
+  }
 
   void addData(ByteBuffer data) {
     int end = data.limit();
@@ -23,12 +31,16 @@ final class BlockChecksums {
       int length = Math.min(end - data.position(), BLOCK_BYTES - blockFillBytes);
       checksum.update(data.limit(data.position() + length));
       blockFillBytes += length;
-      if (blockFillBytes == BLOCK_BYTES) { endBlock(); }
+      if (blockFillBytes == BLOCK_BYTES) {
+        endBlock();
+      }
     }
   }
 
   Buffer finishTrailer() {
-    if (blockFillBytes > 0) { endBlock(); }
+    if (blockFillBytes > 0) {
+      endBlock();
+    }
     return trailer;
   }
 

@@ -5,9 +5,16 @@ import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Vertx;
 import io.vertx.core.WorkerExecutor;
+
 /**
  * What the bodies of all groups on a node share.
  *
  * @param writeExecutor separate from {@code readExecutor}, so that a slow fsync delays no read
  */
-public record BodyEnvironment(Vertx vertx, Topology topology, DataDirectory directory, PeerClient client, WorkerExecutor readExecutor, WorkerExecutor writeExecutor) {}
+public record BodyEnvironment(
+    Vertx vertx,
+    Topology topology,
+    DataDirectory directory,
+    PeerClient client,
+    WorkerExecutor readExecutor,
+    WorkerExecutor writeExecutor) {}

@@ -1,29 +1,31 @@
 package dev.stagewrite.store.body;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.stagewrite.store.state.BodyId;
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import dev.stagewrite.store.disk.DurableFiles;
-import java.io.EOFException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.Set;
+import dev.stagewrite.store.state.BodyId;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;
-import io.netty.buffer.Unpooled;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** This node's copies of the bodies of one group. Methods block unless they say otherwise. */
 public final class BodyFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(BodyFiles.class);
-  private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(4 * BlockChecksums.BLOCK_BYTES));
+  private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(4 * BlockChecksums.BLOCK_BYTES));
   private final Path directory;
   private final Path partialDirectory;
   private final AtomicLong partialFileCount = new AtomicLong();
@@ -38,8 +40,12 @@ public final class BodyFiles {
     Files.createDirectories(partialDirectory);
   }
 
-  /** Returns this thread's cleared direct buffer, which is small enough to stay in the CPU cache. */
-  static ByteBuffer getTransferBuffer() { return TRANSFER_BUFFER.get().clear(); }
+  /**
+   * Returns this thread's cleared direct buffer, which is small enough to stay in the CPU cache.
+   */
+  static ByteBuffer getTransferBuffer() {
+    return TRANSFER_BUFFER.get().clear();
+  }
 
   /** Registers a new file name for a copy in progress. Does not block. */
   Path reservePartialFile(BodyId body) {
@@ -60,21 +66,33 @@ public final class BodyFiles {
     Files.deleteIfExists(partialFile);
   }
 
-  boolean isArriving(BodyId body) { return partialFiles.containsValue(body); }
-
-  boolean hasFile(BodyId body) { return getPath(body).toFile().length() == BlockChecksums.computeFileSize(body); }
-
-  /** Returns the live set of bodies of which a read has failed. */
-  Set<BodyId> getUnreadableBodies() { return unreadableBodies; }
-
-  List<BodyId> listBodies() throws IOException {
-    return DurableFiles.listDirectory(directory).stream().flatMap(path -> BodyId.parseName(path.getFileName().toString()).stream()).toList();
+  boolean isArriving(BodyId body) {
+    return partialFiles.containsValue(body);
   }
 
-  void deleteBody(BodyId body) throws IOException { Files.deleteIfExists(getPath(body)); }
+  boolean hasFile(BodyId body) {
+    return getPath(body).toFile().length() == BlockChecksums.computeFileSize(body);
+  }
+
+  /** Returns the live set of bodies of which a read has failed. */
+  Set<BodyId> getUnreadableBodies() {
+    return unreadableBodies;
+  }
+
+  List<BodyId> listBodies() throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .flatMap(path -> BodyId.parseName(path.getFileName().toString()).stream())
+        .toList();
+  }
+
+  void deleteBody(BodyId body) throws IOException {
+    Files.deleteIfExists(getPath(body));
+  }
 
   /** Verifies a range, which also loads it into the page cache, and returns the open file. */
-  FileChannel openVerified(BodyRange range) throws IOException { return openRange(range, bytes -> {}); }
+  FileChannel openVerified(BodyRange range) throws IOException {
+    return openRange(range, bytes -> {});
+  }
 
   /** Returns the verified content of a range. */
   Buffer readRange(BodyRange range) throws IOException {
@@ -90,13 +108,23 @@ public final class BodyFiles {
       verifyBlocks(channel, range, consumer);
       return channel;
     } catch (IOException e) {
-      if (unreadableBodies.add(range.body()) && channel != null) { LOGGER.warn("cannot read {}: {}", getPath(range.body()), e.getMessage()); }
-      if (channel != null) { channel.close(); }
-      throw new IOException("the copy of body " + range.body().toName() + " is " + (e instanceof NoSuchFileException ? "missing" : "unreadable: " + e.getMessage()), e);
+      if (unreadableBodies.add(range.body()) && channel != null) {
+        LOGGER.warn("cannot read {}: {}", getPath(range.body()), e.getMessage());
+      }
+      if (channel != null) {
+        channel.close();
+      }
+      throw new IOException(
+          "the copy of body "
+              + range.body().toName()
+              + " is "
+              + (e instanceof NoSuchFileException ? "missing" : "unreadable: " + e.getMessage()),
+          e);
     }
   }
 
-  private static void verifyBlocks(FileChannel channel, BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
+  private static void verifyBlocks(
+      FileChannel channel, BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
     long end = range.offset() + range.length();
     long firstBlock = range.offset() / BlockChecksums.BLOCK_BYTES;
     long endBlock = (end + BlockChecksums.BLOCK_BYTES - 1) / BlockChecksums.BLOCK_BYTES;
@@ -107,21 +135,33 @@ public final class BodyFiles {
       int length = (int) Math.min(buffer.capacity(), alignedEnd - position);
       readFully(channel, buffer.limit(length), position);
       checksums.addData(buffer);
-      consumer.accept(buffer.limit((int) Math.min(length, end - position)).position((int) Math.max(0, range.offset() - position)));
+      consumer.accept(
+          buffer
+              .limit((int) Math.min(length, end - position))
+              .position((int) Math.max(0, range.offset() - position)));
       position += length;
     }
-    ByteBuffer expected = ByteBuffer.allocate(Math.toIntExact((endBlock - firstBlock) * Integer.BYTES));
+    ByteBuffer expected =
+        ByteBuffer.allocate(Math.toIntExact((endBlock - firstBlock) * Integer.BYTES));
     readFully(channel, expected, range.body().sizeBytes() + firstBlock * Integer.BYTES);
     int mismatch = expected.mismatch(BlockChecksums.viewBytes(checksums.finishTrailer()));
-    if (mismatch >= 0) { throw new IOException("checksum mismatch in block " + (firstBlock + mismatch / Integer.BYTES)); }
+    if (mismatch >= 0) {
+      throw new IOException(
+          "checksum mismatch in block " + (firstBlock + mismatch / Integer.BYTES));
+    }
   }
 
-  private static void readFully(FileChannel channel, ByteBuffer buffer, long position) throws IOException {
+  private static void readFully(FileChannel channel, ByteBuffer buffer, long position)
+      throws IOException {
     while (buffer.hasRemaining()) {
-      if (channel.read(buffer, position + buffer.position()) < 0) { throw new EOFException("the file is truncated"); }
+      if (channel.read(buffer, position + buffer.position()) < 0) {
+        throw new EOFException("the file is truncated");
+      }
     }
     buffer.flip();
   }
 
-  private Path getPath(BodyId body) { return directory.resolve(body.toName()); }
+  private Path getPath(BodyId body) {
+    return directory.resolve(body.toName());
+  }
 }

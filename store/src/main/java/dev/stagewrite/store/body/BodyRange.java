@@ -2,6 +2,7 @@ package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.state.BodyId;
 import java.util.Objects;
+
 /** A range of bytes of a body. */
 public record BodyRange(BodyId body, long offset, long length) {
   /** The unit in which bodies are copied through memory. */
@@ -11,10 +12,14 @@ public record BodyRange(BodyId body, long offset, long length) {
     Objects.checkFromIndexSize(offset, length, body.sizeBytes());
   }
 
-  static BodyRange ofWholeBody(BodyId body) { return new BodyRange(body, 0, body.sizeBytes()); }
+  static BodyRange ofWholeBody(BodyId body) {
+    return new BodyRange(body, 0, body.sizeBytes());
+  }
 
   /** Returns the first segment of this range. */
-  BodyRange takeSegment() { return new BodyRange(body, offset, Math.min(length, SEGMENT_BYTES)); }
+  BodyRange takeSegment() {
+    return new BodyRange(body, offset, Math.min(length, SEGMENT_BYTES));
+  }
 
   /** Returns what follows the first segment; it may have length 0. */
   BodyRange skipSegment() {

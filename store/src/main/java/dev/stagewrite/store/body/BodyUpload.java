@@ -1,26 +1,32 @@
 package dev.stagewrite.store.body;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.stagewrite.store.peer.Failures;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.peer.Failures;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Streams one body to all replicas of its group, and succeeds once a majority has it on disk. A replica that holds up the majority is dropped and later repairs its copy. Confined to the context that created it.
+ * Streams one body to all replicas of its group, and succeeds once a majority has it on disk. A
+ * replica that holds up the majority is dropped and later repairs its copy. Confined to the context
+ * that created it.
  */
 public final class BodyUpload {
   /** Groups of buffers that a replica may have outstanding. */
   private static final int WINDOW_GROUP_COUNT = 6;
+
   private static final long TICK_MILLIS = 50;
+
   /** The total time for which the majority waits for the last replica. */
   private static final int LAG_LIMIT_TICKS = 10;
+
   private static final int FINISH_LIMIT_TICKS = 40;
   private static final int STALL_LIMIT_TICKS = 400;
 
@@ -29,8 +35,15 @@ public final class BodyUpload {
     final BodySink sink;
     int outstandingCount;
     boolean durable;
-    Target(int nodeIndex, BodySink sink) { this.nodeIndex = nodeIndex; this.sink = sink; }
-    boolean hasCapacity() { return outstandingCount < WINDOW_GROUP_COUNT; }
+
+    Target(int nodeIndex, BodySink sink) {
+      this.nodeIndex = nodeIndex;
+      this.sink = sink;
+    }
+
+    boolean hasCapacity() {
+      return outstandingCount < WINDOW_GROUP_COUNT;
+    }
   }
 
   private final Vertx vertx;
@@ -48,7 +61,8 @@ public final class BodyUpload {
   private int stallTicks;
 
   BodyUpload(Vertx vertx, Map<Integer, BodySink> sinks, SlowNodes slowNodes) {
-    this.vertx = vertx; this.slowNodes = slowNodes;
+    this.vertx = vertx;
+    this.slowNodes = slowNodes;
     sinks.forEach((nodeIndex, sink) -> targets.add(new Target(nodeIndex, sink)));
     majority = targets.size() / 2 + 1;
     timerId = vertx.setPeriodic(TICK_MILLIS, unused -> checkProgress());
@@ -56,10 +70,16 @@ public final class BodyUpload {
 
   /** Appends data, and completes when the replicas can take more. */
   public Future<Void> appendData(Buffer data) {
-    if (result.future().isComplete()) { return result.future(); }
+    if (result.future().isComplete()) {
+      return result.future();
+    }
     checksums.addData(BlockChecksums.viewBytes(data));
-    if (coalescer.addBuffer(data)) { sendBuffers(); }
-    return capacity == null ? (result.future().failed() ? result.future() : Future.succeededFuture()) : capacity.future();
+    if (coalescer.addBuffer(data)) {
+      sendBuffers();
+    }
+    return capacity == null
+        ? (result.future().failed() ? result.future() : Future.succeededFuture())
+        : capacity.future();
   }
 
   /** Completes when a majority has the body on disk. */
@@ -69,25 +89,49 @@ public final class BodyUpload {
     coalescer.addBuffer(checksums.finishTrailer());
     sendBuffers();
     for (Target target : List.copyOf(targets)) {
-      target.sink.finishFile().onSuccess(unused -> { target.durable = true; stallTicks = 0; updateState(); }).onFailure(failure -> dropTarget(target, failure));
+      target
+          .sink
+          .finishFile()
+          .onSuccess(
+              unused -> {
+                target.durable = true;
+                stallTicks = 0;
+                updateState();
+              })
+          .onFailure(failure -> dropTarget(target, failure));
     }
     return result.future();
   }
 
-  public void abortUpload() { failUpload(Failures.createUnavailable("the upload was aborted")); }
+  public void abortUpload() {
+    failUpload(Failures.createUnavailable("the upload was aborted"));
+  }
 
   private void sendBuffers() {
     List<Buffer> buffers = coalescer.takeBuffers();
     for (Target target : List.copyOf(targets)) {
       target.outstandingCount++;
-      target.sink.writeBuffers(buffers).onSuccess(unused -> { target.outstandingCount--; stallTicks = 0; updateState(); }).onFailure(failure -> dropTarget(target, failure));
+      target
+          .sink
+          .writeBuffers(buffers)
+          .onSuccess(
+              unused -> {
+                target.outstandingCount--;
+                stallTicks = 0;
+                updateState();
+              })
+          .onFailure(failure -> dropTarget(target, failure));
     }
     updateState();
   }
 
   private void updateState() {
-    if (countTargets(target -> target.durable) >= majority) { result.tryComplete(); }
-    if (countTargets(target -> !target.durable) == 0) { vertx.cancelTimer(timerId); }
+    if (countTargets(target -> target.durable) >= majority) {
+      result.tryComplete();
+    }
+    if (countTargets(target -> !target.durable) == 0) {
+      vertx.cancelTimer(timerId);
+    }
     boolean blocked = !finishing && countTargets(target -> !target.hasCapacity()) > 0;
     Promise<Void> waiting = capacity;
     if (blocked && waiting == null) {
@@ -101,24 +145,46 @@ public final class BodyUpload {
   private void checkProgress() {
     Predicate<Target> isCurrent = finishing ? target -> target.durable : Target::hasCapacity;
     if (countTargets(isCurrent) < majority) {
-      if (++stallTicks >= STALL_LIMIT_TICKS) { failUpload(Failures.createUnavailable("a majority of replicas accepted no data for " + STALL_LIMIT_TICKS * TICK_MILLIS + " ms")); }
+      if (++stallTicks >= STALL_LIMIT_TICKS) {
+        failUpload(
+            Failures.createUnavailable(
+                "a majority of replicas accepted no data for "
+                    + STALL_LIMIT_TICKS * TICK_MILLIS
+                    + " ms"));
+      }
       return;
     }
     for (Target lagging : targets.stream().filter(isCurrent.negate()).toList()) {
-      if (++lagTicks >= (finishing ? FINISH_LIMIT_TICKS : LAG_LIMIT_TICKS)) { slowNodes.markSlow(lagging.nodeIndex); }
-      if (slowNodes.isSlow(lagging.nodeIndex)) { dropTarget(lagging, Failures.createUnavailable("node " + lagging.nodeIndex + " is too slow")); }
+      if (++lagTicks >= (finishing ? FINISH_LIMIT_TICKS : LAG_LIMIT_TICKS)) {
+        slowNodes.markSlow(lagging.nodeIndex);
+      }
+      if (slowNodes.isSlow(lagging.nodeIndex)) {
+        dropTarget(
+            lagging, Failures.createUnavailable("node " + lagging.nodeIndex + " is too slow"));
+      }
     }
   }
 
   private void dropTarget(Target target, Throwable failure) {
-    if (!targets.remove(target)) { return; }
+    if (!targets.remove(target)) {
+      return;
+    }
     target.sink.abortFile();
     failures.add(Failures.convertFailure(failure));
     if (targets.size() >= majority) {
       updateState();
     } else {
-      failUpload(failures.stream().filter(Failures::isDiskFull).findFirst().orElseGet(() ->
-          Failures.createUnavailable("cannot store the value on a majority of replicas: " + failures.stream().map(Throwable::getMessage).collect(Collectors.joining("; ")))));
+      failUpload(
+          failures.stream()
+              .filter(Failures::isDiskFull)
+              .findFirst()
+              .orElseGet(
+                  () ->
+                      Failures.createUnavailable(
+                          "cannot store the value on a majority of replicas: "
+                              + failures.stream()
+                                  .map(Throwable::getMessage)
+                                  .collect(Collectors.joining("; ")))));
     }
   }
 
@@ -130,8 +196,12 @@ public final class BodyUpload {
     Promise<Void> waiting = capacity;
     capacity = null;
     result.tryFail(failure);
-    if (waiting != null) { waiting.fail(failure); }
+    if (waiting != null) {
+      waiting.fail(failure);
+    }
   }
 
-  private long countTargets(Predicate<Target> condition) { return targets.stream().filter(condition).count(); }
+  private long countTargets(Predicate<Target> condition) {
+    return targets.stream().filter(condition).count();
+  }
 }

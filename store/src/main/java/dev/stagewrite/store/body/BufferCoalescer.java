@@ -1,8 +1,9 @@
 package dev.stagewrite.store.body;
 
+import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
-import io.vertx.core.buffer.Buffer;
+
 /** Groups small buffers, so that a thread switch is paid once per group. */
 final class BufferCoalescer {
   private static final int GROUP_BYTES = 512 * 1024;

@@ -1,31 +1,37 @@
 package dev.stagewrite.store.body;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.stagewrite.store.state.BodyId;
-import dev.stagewrite.store.peer.Codec;
-import java.util.Collections;
-import dev.stagewrite.store.peer.Failures;
-import java.nio.channels.FileChannel;
-import dev.stagewrite.store.peer.HedgedCaller;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.store.peer.Operation;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.store.peer.Codec;
+import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.peer.HedgedCaller;
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.streams.WriteStream;
-/** Writes and reads the bodies of one group, wherever its replicas are. Methods are called on a context and do not block. */
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads the bodies of one group, wherever its replicas are. Methods are called on a
+ * context and do not block.
+ */
 public final class GroupBodies {
   /** A range is verified before its first byte is sent, so longer ranges are sent in segments. */
   private static final long ZERO_COPY_LIMIT_BYTES = 256L << 20;
+
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long READ_TIMEOUT_MILLIS = 20_000;
   private static final int RECEIVE_WINDOW_GROUP_COUNT = 4;
@@ -37,17 +43,24 @@ public final class GroupBodies {
 
   /** {@code files} is null if this node is no member of the group. */
   public GroupBodies(BodyEnvironment environment, int groupIndex, @Nullable BodyFiles files) {
-    this.environment = environment; this.groupIndex = groupIndex; this.files = files;
+    this.environment = environment;
+    this.groupIndex = groupIndex;
+    this.files = files;
     List<Integer> peers = new ArrayList<>(environment.topology().getOtherMembers(groupIndex));
     // Different nodes prefer different replicas.
     Collections.rotate(peers, environment.topology().nodeIndex());
-    peerCaller = peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
+    peerCaller =
+        peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
   }
 
   public BodyUpload startUpload(BodyId body) {
     Map<Integer, BodySink> sinks = new LinkedHashMap<>();
     for (int member : environment.topology().getMembers(groupIndex)) {
-      sinks.put(member, member == environment.topology().nodeIndex() ? new LocalSink(environment, requireNonNull(files), body) : new RemoteSink(environment.client(), member, groupIndex, body));
+      sinks.put(
+          member,
+          member == environment.topology().nodeIndex()
+              ? new LocalSink(environment, requireNonNull(files), body)
+              : new RemoteSink(environment.client(), member, groupIndex, body));
     }
     return new BodyUpload(environment.vertx(), sinks, slowNodes);
   }
@@ -58,38 +71,78 @@ public final class GroupBodies {
     BufferCoalescer coalescer = new BufferCoalescer();
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
-    request.handler(data -> {
-      if (!result.future().isComplete() && coalescer.addBuffer(data)) {
-        if (outstandingCount.incrementAndGet() == RECEIVE_WINDOW_GROUP_COUNT) { request.pause(); }
-        sink.writeBuffers(coalescer.takeBuffers()).onFailure(result::tryFail).onComplete(unused -> {
-          if (outstandingCount.getAndDecrement() == RECEIVE_WINDOW_GROUP_COUNT) { request.resume(); }
+    request.handler(
+        data -> {
+          if (!result.future().isComplete() && coalescer.addBuffer(data)) {
+            if (outstandingCount.incrementAndGet() == RECEIVE_WINDOW_GROUP_COUNT) {
+              request.pause();
+            }
+            sink.writeBuffers(coalescer.takeBuffers())
+                .onFailure(result::tryFail)
+                .onComplete(
+                    unused -> {
+                      if (outstandingCount.getAndDecrement() == RECEIVE_WINDOW_GROUP_COUNT) {
+                        request.resume();
+                      }
+                    });
+          }
         });
-      }
-    });
-    request.end().compose(unused -> { sink.writeBuffers(coalescer.takeBuffers()); return sink.finishFile(); }).onSuccess(result::tryComplete).onFailure(result::tryFail);
+    request
+        .end()
+        .compose(
+            unused -> {
+              sink.writeBuffers(coalescer.takeBuffers());
+              return sink.finishFile();
+            })
+        .onSuccess(result::tryComplete)
+        .onFailure(result::tryFail);
     return result.future().onFailure(failure -> sink.abortFile());
   }
 
-  /** Sends a range of the local copy without copying it, or fails before it has written anything. */
+  /**
+   * Sends a range of the local copy without copying it, or fails before it has written anything.
+   */
   public Future<Void> sendLocalRange(BodyRange range, HttpServerResponse response) {
     return openLocalRange(range).compose(channel -> sendFile(channel, range, response));
   }
 
-  /** Writes a range to {@code output} and ends it. Bytes come from any replica whose checksums are right. */
+  /**
+   * Writes a range to {@code output} and ends it. Bytes come from any replica whose checksums are
+   * right.
+   */
   public Future<Void> sendRange(BodyRange range, WriteStream<Buffer> output) {
-    if (range.length() == 0) { return output.end(); }
-    if (files != null && range.length() <= ZERO_COPY_LIMIT_BYTES && output instanceof HttpServerResponse response) {
-      return openLocalRange(range).compose(channel -> sendFile(channel, range, response), failure -> sendSegments(range, output));
+    if (range.length() == 0) {
+      return output.end();
+    }
+    if (files != null
+        && range.length() <= ZERO_COPY_LIMIT_BYTES
+        && output instanceof HttpServerResponse response) {
+      return openLocalRange(range)
+          .compose(
+              channel -> sendFile(channel, range, response),
+              failure -> sendSegments(range, output));
     }
     return sendSegments(range, output);
   }
 
-  private Future<FileChannel> openLocalRange(BodyRange range) { return environment.readExecutor().executeBlocking(() -> requireNonNull(files).openVerified(range), false); }
+  private Future<FileChannel> openLocalRange(BodyRange range) {
+    return environment
+        .readExecutor()
+        .executeBlocking(() -> requireNonNull(files).openVerified(range), false);
+  }
 
-  private static Future<Void> sendFile(FileChannel channel, BodyRange range, HttpServerResponse response) {
-    return Future.succeededFuture().compose(unused -> response.sendFile(channel, range.offset(), range.length())).andThen(unused -> {
-      try { channel.close(); } catch (IOException e) { throw new UncheckedIOException(e); }
-    });
+  private static Future<Void> sendFile(
+      FileChannel channel, BodyRange range, HttpServerResponse response) {
+    return Future.succeededFuture()
+        .compose(unused -> response.sendFile(channel, range.offset(), range.length()))
+        .andThen(
+            unused -> {
+              try {
+                channel.close();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   private Future<Void> sendSegments(BodyRange range, WriteStream<Buffer> output) {
@@ -99,12 +152,19 @@ public final class GroupBodies {
   }
 
   /** Writes {@code segment} while the first segment of {@code remainder} is being read. */
-  private void sendNextSegment(Future<Buffer> segment, BodyRange remainder, WriteStream<Buffer> output, Promise<Void> result) {
+  private void sendNextSegment(
+      Future<Buffer> segment,
+      BodyRange remainder,
+      WriteStream<Buffer> output,
+      Promise<Void> result) {
     if (remainder.length() == 0) {
       segment.compose(output::end).onComplete(result);
     } else {
       Future<Buffer> next = readSegment(remainder.takeSegment());
-      segment.compose(output::write).onSuccess(unused -> sendNextSegment(next, remainder.skipSegment(), output, result)).onFailure(result::fail);
+      segment
+          .compose(output::write)
+          .onSuccess(unused -> sendNextSegment(next, remainder.skipSegment(), output, result))
+          .onFailure(result::fail);
     }
   }
 
@@ -112,10 +172,29 @@ public final class GroupBodies {
   Future<Buffer> readSegment(BodyRange segment) {
     BodyFiles local = files;
     HedgedCaller caller = peerCaller;
-    Future<Buffer> content = local == null ? Future.failedFuture("no local copy") : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
+    Future<Buffer> content =
+        local == null
+            ? Future.failedFuture("no local copy")
+            : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
     if (caller != null) {
-      content = content.recover(failure -> caller.callOnce(READ_TIMEOUT_MILLIS, peer -> environment.client().callPeer(peer, Operation.READ_BODY, groupIndex, Codec.encodeBuffer(segment))));
+      content =
+          content.recover(
+              failure ->
+                  caller.callOnce(
+                      READ_TIMEOUT_MILLIS,
+                      peer ->
+                          environment
+                              .client()
+                              .callPeer(
+                                  peer,
+                                  Operation.READ_BODY,
+                                  groupIndex,
+                                  Codec.encodeBuffer(segment))));
     }
-    return content.recover(failure -> Future.failedFuture(Failures.createUnavailable("no intact copy of the value is available: " + failure.getMessage())));
+    return content.recover(
+        failure ->
+            Future.failedFuture(
+                Failures.createUnavailable(
+                    "no intact copy of the value is available: " + failure.getMessage())));
   }
 }

@@ -1,14 +1,17 @@
 package dev.stagewrite.store.body;
 
-import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.peer.Failures;
-import java.io.IOException;
-import java.util.List;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.util.List;
+
 /** Writes a body to this node's disk on worker threads. */
 final class LocalSink implements BodySink {
-  private interface Step { void run(PartialFile file) throws IOException; }
+  private interface Step {
+    void run(PartialFile file) throws IOException;
+  }
 
   private final BodyEnvironment environment;
   private final Future<PartialFile> file;
@@ -17,29 +20,67 @@ final class LocalSink implements BodySink {
 
   LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body) {
     this.environment = environment;
-    file = environment.writeExecutor().executeBlocking(() -> new PartialFile(files, environment.directory(), body), false);
+    file =
+        environment
+            .writeExecutor()
+            .executeBlocking(() -> new PartialFile(files, environment.directory(), body), false);
     lastStep = file.mapEmpty();
   }
 
-  @Override public Future<Void> writeBuffers(List<Buffer> buffers) { return addStep(open -> open.writeBuffers(buffers)); }
+  @Override
+  public Future<Void> writeBuffers(List<Buffer> buffers) {
+    return addStep(open -> open.writeBuffers(buffers));
+  }
 
-  @Override public Future<Void> finishFile() { return addStep(open -> { try (open) { open.publishFile(); } }); }
+  @Override
+  public Future<Void> finishFile() {
+    return addStep(
+        open -> {
+          try (open) {
+            open.publishFile();
+          }
+        });
+  }
 
-  @Override public void abortFile() {
+  @Override
+  public void abortFile() {
     aborted = true;
-    lastStep.transform(unused -> file).onSuccess(open -> environment.writeExecutor().executeBlocking(() -> { open.close(); return true; }, false));
+    lastStep
+        .transform(unused -> file)
+        .onSuccess(
+            open ->
+                environment
+                    .writeExecutor()
+                    .executeBlocking(
+                        () -> {
+                          open.close();
+                          return true;
+                        },
+                        false));
   }
 
   private Future<Void> addStep(Step step) {
-    lastStep = lastStep.compose(unused -> environment.writeExecutor().executeBlocking(() -> {
-      if (aborted) { throw Failures.createUnavailable("the upload was aborted"); }
-      try { step.run(file.result()); } catch (IOException e) {
-        // Reports a full disk as such.
-        environment.directory().requireSpace(0);
-        throw e;
-      }
-      return true;
-    }, false).mapEmpty());
+    lastStep =
+        lastStep.compose(
+            unused ->
+                environment
+                    .writeExecutor()
+                    .executeBlocking(
+                        () -> {
+                          if (aborted) {
+                            throw Failures.createUnavailable("the upload was aborted");
+                          }
+                          try {
+                            step.run(file.result());
+                          } catch (IOException e) {
+                            // Reports a full disk as such.
+                            environment.directory().requireSpace(0);
+                            throw e;
+                          }
+                          return true;
+                        },
+                        false)
+                    .mapEmpty());
     return lastStep;
   }
 }

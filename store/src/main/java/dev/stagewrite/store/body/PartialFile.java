@@ -1,18 +1,23 @@
 package dev.stagewrite.store.body;
 
-import dev.stagewrite.store.state.BodyId;
-import java.nio.ByteBuffer;
 import dev.stagewrite.store.disk.DataDirectory;
-import java.nio.channels.FileChannel;
+import dev.stagewrite.store.state.BodyId;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import io.vertx.core.buffer.Buffer;
-/** A copy of a body that is being written. Methods block. Closing it deletes the file unless it was published. */
+import java.util.List;
+
+/**
+ * A copy of a body that is being written. Methods block. Closing it deletes the file unless it was
+ * published.
+ */
 final class PartialFile implements AutoCloseable {
   /** Bounds the duration of the final fsync. */
   private static final long SYNC_INTERVAL_BYTES = 128L << 20;
+
   private final BodyFiles files;
   private final BodyId body;
   private final Path path;
@@ -21,10 +26,16 @@ final class PartialFile implements AutoCloseable {
   private long syncedBytes;
 
   PartialFile(BodyFiles files, DataDirectory directory, BodyId body) throws IOException {
-    this.files = files; this.body = body;
+    this.files = files;
+    this.body = body;
     directory.requireSpace(body.sizeBytes());
     path = files.reservePartialFile(body);
-    try { channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE); } catch (IOException e) { files.deletePartialFile(path); throw e; }
+    try {
+      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      files.deletePartialFile(path);
+      throw e;
+    }
   }
 
   void writeBuffers(List<Buffer> buffers) throws IOException {
@@ -34,7 +45,9 @@ final class PartialFile implements AutoCloseable {
       int end = source.limit();
       while (source.position() < end) {
         transfer.put(source.limit(Math.min(end, source.position() + transfer.remaining())));
-        if (!transfer.hasRemaining()) { drainBuffer(transfer); }
+        if (!transfer.hasRemaining()) {
+          drainBuffer(transfer);
+        }
       }
     }
     drainBuffer(transfer);
@@ -46,17 +59,28 @@ final class PartialFile implements AutoCloseable {
 
   private void drainBuffer(ByteBuffer transfer) throws IOException {
     transfer.flip();
-    while (transfer.hasRemaining()) { writtenBytes += channel.write(transfer); }
+    while (transfer.hasRemaining()) {
+      writtenBytes += channel.write(transfer);
+    }
     transfer.clear();
   }
 
   void publishFile() throws IOException {
-    if (writtenBytes != BlockChecksums.computeFileSize(body)) { throw new IOException("received " + writtenBytes + " of " + BlockChecksums.computeFileSize(body) + " bytes of body " + body.toName()); }
+    if (writtenBytes != BlockChecksums.computeFileSize(body)) {
+      throw new IOException(
+          "received "
+              + writtenBytes
+              + " of "
+              + BlockChecksums.computeFileSize(body)
+              + " bytes of body "
+              + body.toName());
+    }
     channel.force(false);
     files.publishFile(path, body);
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     channel.close();
     files.deletePartialFile(path);
   }

@@ -1,14 +1,15 @@
 package dev.stagewrite.store.body;
 
-import dev.stagewrite.store.state.BodyId;
-import java.util.function.Function;
-import java.util.List;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
+import java.util.List;
+import java.util.function.Function;
+
 /** Streams a body to another node. */
 final class RemoteSink implements BodySink {
   private final Future<HttpClientRequest> request;
@@ -16,23 +17,42 @@ final class RemoteSink implements BodySink {
   private Future<HttpClientRequest> lastStep;
 
   RemoteSink(PeerClient client, int nodeIndex, int groupIndex, BodyId body) {
-    request = client.openRequest(nodeIndex, Operation.WRITE_BODY, groupIndex, body.toName())
-        .map(open -> open.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(BlockChecksums.computeFileSize(body))).exceptionHandler(reportedByResponse -> {}));
+    request =
+        client
+            .openRequest(nodeIndex, Operation.WRITE_BODY, groupIndex, body.toName())
+            .map(
+                open ->
+                    open.putHeader(
+                            HttpHeaders.CONTENT_LENGTH,
+                            Long.toString(BlockChecksums.computeFileSize(body)))
+                        .exceptionHandler(reportedByResponse -> {}));
     response = request.compose(open -> open.response().compose(PeerClient::readResponse));
     lastStep = request;
   }
 
-  @Override public Future<Void> writeBuffers(List<Buffer> buffers) {
+  @Override
+  public Future<Void> writeBuffers(List<Buffer> buffers) {
     return addStep(open -> Future.all(buffers.stream().map(open::write).toList()));
   }
 
-  @Override public Future<Void> finishFile() { return addStep(HttpClientRequest::end).compose(unused -> response).mapEmpty(); }
+  @Override
+  public Future<Void> finishFile() {
+    return addStep(HttpClientRequest::end).compose(unused -> response).mapEmpty();
+  }
 
-  @Override public void abortFile() { request.onSuccess(HttpClientRequest::reset); }
+  @Override
+  public void abortFile() {
+    request.onSuccess(HttpClientRequest::reset);
+  }
 
   private Future<Void> addStep(Function<HttpClientRequest, Future<?>> step) {
     // A peer that refuses the body responds before the request has ended.
-    lastStep = lastStep.compose(open -> response.failed() ? Future.failedFuture(response.cause()) : step.apply(open).map(open));
+    lastStep =
+        lastStep.compose(
+            open ->
+                response.failed()
+                    ? Future.failedFuture(response.cause())
+                    : step.apply(open).map(open));
     return lastStep.mapEmpty();
   }
 }

@@ -1,15 +1,17 @@
 package dev.stagewrite.store.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.store.peer.Failures;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import dev.stagewrite.store.peer.Topology;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import dev.stagewrite.store.peer.Topology;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
-import java.nio.file.FileStore;
+
 /** A node's locked data directory. */
 public final class DataDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
@@ -26,10 +28,19 @@ public final class DataDirectory implements AutoCloseable {
     this.nodeIndex = topology.nodeIndex();
     this.reservedBytes = reservedBytes;
     fileStore = Files.getFileStore(root);
-    lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockChannel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      if (lockChannel.tryLock() == null) { throw new IOException("data directory " + root + " is in use by another process"); }
-      checkFormat("stagewrite-store version=" + FORMAT_VERSION + " nodeCount=" + topology.getNodeCount() + " nodeIndex=" + nodeIndex);
+      if (lockChannel.tryLock() == null) {
+        throw new IOException("data directory " + root + " is in use by another process");
+      }
+      checkFormat(
+          "stagewrite-store version="
+              + FORMAT_VERSION
+              + " nodeCount="
+              + topology.getNodeCount()
+              + " nodeIndex="
+              + nodeIndex);
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
@@ -40,9 +51,19 @@ public final class DataDirectory implements AutoCloseable {
     Path file = root.resolve(FORMAT_FILE);
     if (Files.exists(file)) {
       String actual = new String(Files.readAllBytes(file), UTF_8).strip();
-      if (!actual.equals(expected)) { throw new IOException("data directory " + root + " has the format '" + actual + "', but this node needs '" + expected + "'"); }
+      if (!actual.equals(expected)) {
+        throw new IOException(
+            "data directory "
+                + root
+                + " has the format '"
+                + actual
+                + "', but this node needs '"
+                + expected
+                + "'");
+      }
     } else if (Files.exists(root.resolve("groups"))) {
-      throw new IOException("data directory " + root + " holds data but no '" + FORMAT_FILE + "' file");
+      throw new IOException(
+          "data directory " + root + " holds data but no '" + FORMAT_FILE + "' file");
     } else {
       Path temporary = Files.writeString(root.resolve(FORMAT_FILE + ".partial"), expected + "\n");
       DurableFiles.syncPath(temporary);
@@ -50,19 +71,40 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  public Path getRoot() { return root; }
+  public Path getRoot() {
+    return root;
+  }
 
-  public Path getGroupDirectory(int groupIndex) { return root.resolve("groups").resolve(Integer.toString(groupIndex)); }
+  public Path getGroupDirectory(int groupIndex) {
+    return root.resolve("groups").resolve(Integer.toString(groupIndex));
+  }
 
-  /** Throws a 507 failure unless {@code sizeBytes} fit above the reserve, which keeps elections, reads and deletes working. */
+  /**
+   * Throws a 507 failure unless {@code sizeBytes} fit above the reserve, which keeps elections,
+   * reads and deletes working.
+   */
   public void requireSpace(long sizeBytes) {
     try {
       long freeBytes = fileStore.getUsableSpace();
       if (freeBytes - sizeBytes < reservedBytes) {
-        throw Failures.createDiskFull("the disk of store node " + nodeIndex + " is full: " + freeBytes + " bytes are free, the write needs " + sizeBytes + " and " + reservedBytes + " are reserved");
+        throw Failures.createDiskFull(
+            "the disk of store node "
+                + nodeIndex
+                + " is full: "
+                + freeBytes
+                + " bytes are free, the write needs "
+                + sizeBytes
+                + " and "
+                + reservedBytes
+                + " are reserved");
       }
-    } catch (IOException e) { throw new UncheckedIOException(e); }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  @Override public void close() throws IOException { lockChannel.close(); }
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
 }

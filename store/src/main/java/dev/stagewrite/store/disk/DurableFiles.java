@@ -1,27 +1,33 @@
 package dev.stagewrite.store.disk;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 import org.apache.ratis.util.FileUtils;
+
 /** File operations that survive power loss once they return. */
 public final class DurableFiles {
   private DurableFiles() {}
 
   /** Calls fsync on a file or a directory. */
   public static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) { channel.force(true); }
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   /** Calls fsync on a directory and on everything below it. */
   public static void syncTree(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) { syncPath(path); }
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
     }
   }
 
@@ -41,9 +47,13 @@ public final class DurableFiles {
   }
 
   /** Deletes a directory tree if it exists. */
-  public static void deleteTree(Path directory) throws IOException { FileUtils.deleteFully(directory); }
+  public static void deleteTree(Path directory) throws IOException {
+    FileUtils.deleteFully(directory);
+  }
 
   public static List<Path> listDirectory(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) { return paths.toList(); }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.disk;
 
 import java.time.Duration;
+
 /**
  * The thresholds of compaction and space reclamation. None of them affects safety.
  *
@@ -11,7 +12,20 @@ import java.time.Duration;
  * @param scrubInterval the time between passes that verify every checksum
  * @param reservedBytes the free space below which new values are refused
  */
-public record StorageSettings(long snapshotIntervalBytes, int retainedEntryCount, Duration deletionDelay, Duration scanInterval, Duration scrubInterval, long reservedBytes) {
+public record StorageSettings(
+    long snapshotIntervalBytes,
+    int retainedEntryCount,
+    Duration deletionDelay,
+    Duration scanInterval,
+    Duration scrubInterval,
+    long reservedBytes) {
   /** The settings of the {@code store} command. */
-  public static final StorageSettings DEFAULT = new StorageSettings(64L << 20, 1024, Duration.ofSeconds(10), Duration.ofMinutes(1), Duration.ofHours(6), 256L << 20);
+  public static final StorageSettings DEFAULT =
+      new StorageSettings(
+          64L << 20,
+          1024,
+          Duration.ofSeconds(10),
+          Duration.ofMinutes(1),
+          Duration.ofHours(6),
+          256L << 20);
 }

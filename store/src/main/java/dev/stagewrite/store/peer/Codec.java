@@ -1,23 +1,37 @@
 package dev.stagewrite.store.peer;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
 /** Encodes messages, log entries and stored records as CBOR. */
 public final class Codec {
   private static final CBORMapper MAPPER = new CBORMapper();
+
   private Codec() {}
 
   public static byte[] encodeBytes(Object value) {
-    try { return MAPPER.writeValueAsBytes(value); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  public static Buffer encodeBuffer(Object value) { return Buffer.buffer(encodeBytes(value)); }
+  public static Buffer encodeBuffer(Object value) {
+    return Buffer.buffer(encodeBytes(value));
+  }
 
   public static <T> T decodeBytes(byte[] content, Class<T> type) {
-    try { return MAPPER.readValue(content, type); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      return MAPPER.readValue(content, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  public static <T> T decodeBuffer(Buffer content, Class<T> type) { return decodeBytes(content.getBytes(), type); }
+  public static <T> T decodeBuffer(Buffer content, Class<T> type) {
+    return decodeBytes(content.getBytes(), type);
+  }
 }

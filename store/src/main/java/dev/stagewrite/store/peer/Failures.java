@@ -1,25 +1,37 @@
 package dev.stagewrite.store.peer;
 
-import java.util.concurrent.CompletionException;
 import dev.stagewrite.store.backend.StoreException;
+import java.util.concurrent.CompletionException;
+
 /** Creates the failures of the storage layer. */
 public final class Failures {
   private static final int UNAVAILABLE = 503;
   private static final int DISK_FULL = 507;
+
   private Failures() {}
 
   /** A failure that the client should retry. A write may or may not have been applied. */
-  public static StoreException createUnavailable(String message) { return new StoreException(UNAVAILABLE, "ServiceUnavailable", message); }
+  public static StoreException createUnavailable(String message) {
+    return new StoreException(UNAVAILABLE, "ServiceUnavailable", message);
+  }
 
-  public static StoreException createDiskFull(String message) { return new StoreException(DISK_FULL, "InsufficientStorage", message); }
+  public static StoreException createDiskFull(String message) {
+    return new StoreException(DISK_FULL, "InsufficientStorage", message);
+  }
 
-  public static boolean isDiskFull(Throwable failure) { return convertFailure(failure).getStatus() == DISK_FULL; }
+  public static boolean isDiskFull(Throwable failure) {
+    return convertFailure(failure).getStatus() == DISK_FULL;
+  }
 
   /** Returns {@code failure} if it has a status, and otherwise a 503 with its message. */
   public static StoreException convertFailure(Throwable failure) {
-    if (failure instanceof CompletionException && failure.getCause() != null) { return convertFailure(failure.getCause()); }
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return convertFailure(failure.getCause());
+    }
     return failure instanceof StoreException known ? known : createUnavailable(failure.toString());
   }
 
-  static StoreException parseResponse(int status, String message) { return status == DISK_FULL ? createDiskFull(message) : createUnavailable(message); }
+  static StoreException parseResponse(int status, String message) {
+    return status == DISK_FULL ? createDiskFull(message) : createUnavailable(message);
+  }
 }

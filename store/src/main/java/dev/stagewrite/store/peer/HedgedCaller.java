@@ -1,16 +1,19 @@
 package dev.stagewrite.store.peer;
 
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Map;
 import dev.stagewrite.store.backend.StoreException;
-import java.util.TreeMap;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
 /**
- * Gets one successful response from a set of nodes, for requests that are safe to repeat. It asks the node that answered last, and asks the others too when that one fails or is slow. A slow attempt stays valid, so hedging never turns a slow call into a failed one.
+ * Gets one successful response from a set of nodes, for requests that are safe to repeat. It asks
+ * the node that answered last, and asks the others too when that one fails or is slow. A slow
+ * attempt stays valid, so hedging never turns a slow call into a failed one.
  */
 public final class HedgedCaller {
   private static final long RETRY_DELAY_MILLIS = 40;
@@ -21,15 +24,23 @@ public final class HedgedCaller {
 
   /** {@code nodes} must not be empty. */
   public HedgedCaller(Vertx vertx, List<Integer> nodes, long hedgeDelayMillis) {
-    this.vertx = vertx; this.nodes = nodes; this.hedgeDelayMillis = hedgeDelayMillis;
+    this.vertx = vertx;
+    this.nodes = nodes;
+    this.hedgeDelayMillis = hedgeDelayMillis;
     preferredNode = nodes.get(0);
   }
 
-  /** Asks each node at most once. Must be called on a context, on which {@code attempt} completes. */
-  public <T> Future<T> callOnce(long timeoutMillis, IntFunction<Future<T>> attempt) { return new Call<>(attempt, false).startCall(timeoutMillis); }
+  /**
+   * Asks each node at most once. Must be called on a context, on which {@code attempt} completes.
+   */
+  public <T> Future<T> callOnce(long timeoutMillis, IntFunction<Future<T>> attempt) {
+    return new Call<>(attempt, false).startCall(timeoutMillis);
+  }
 
   /** Like {@link #callOnce}, but repeats failed attempts until the timeout or a full disk. */
-  public <T> Future<T> callRepeatedly(long timeoutMillis, IntFunction<Future<T>> attempt) { return new Call<>(attempt, true).startCall(timeoutMillis); }
+  public <T> Future<T> callRepeatedly(long timeoutMillis, IntFunction<Future<T>> attempt) {
+    return new Call<>(attempt, true).startCall(timeoutMillis);
+  }
 
   private final class Call<T> {
     private final Promise<T> result = Promise.promise();
@@ -40,13 +51,19 @@ public final class HedgedCaller {
     private boolean hedged;
     private long timerId;
 
-    Call(IntFunction<Future<T>> attempt, boolean repeats) { this.attempt = attempt; this.repeats = repeats; }
+    Call(IntFunction<Future<T>> attempt, boolean repeats) {
+      this.attempt = attempt;
+      this.repeats = repeats;
+    }
 
     Future<T> startCall(long timeoutMillis) {
-      timerId = vertx.setTimer(hedgeDelayMillis, unused -> {
-        timerId = vertx.setTimer(timeoutMillis - hedgeDelayMillis, expired -> failCall());
-        askOtherNodes();
-      });
+      timerId =
+          vertx.setTimer(
+              hedgeDelayMillis,
+              unused -> {
+                timerId = vertx.setTimer(timeoutMillis - hedgeDelayMillis, expired -> failCall());
+                askOtherNodes();
+              });
       askNode(firstNode);
       return result.future().andThen(unused -> vertx.cancelTimer(timerId));
     }
@@ -59,10 +76,18 @@ public final class HedgedCaller {
     }
 
     private void askNode(int node) {
-      if (result.future().isComplete()) { return; }
-      Future.succeededFuture(node).compose(attempt::apply).onSuccess(value -> {
-        if (result.tryComplete(value)) { preferredNode = node; }
-      }).onFailure(failure -> handleFailure(node, Failures.convertFailure(failure)));
+      if (result.future().isComplete()) {
+        return;
+      }
+      Future.succeededFuture(node)
+          .compose(attempt::apply)
+          .onSuccess(
+              value -> {
+                if (result.tryComplete(value)) {
+                  preferredNode = node;
+                }
+              })
+          .onFailure(failure -> handleFailure(node, Failures.convertFailure(failure)));
     }
 
     private void handleFailure(int node, StoreException failure) {
@@ -78,7 +103,11 @@ public final class HedgedCaller {
     }
 
     private void failCall() {
-      result.tryFail(Failures.createUnavailable(nodes.stream().map(node -> failures.getOrDefault(node, "node " + node + ": no response")).collect(Collectors.joining("; "))));
+      result.tryFail(
+          Failures.createUnavailable(
+              nodes.stream()
+                  .map(node -> failures.getOrDefault(node, "node " + node + ": no response"))
+                  .collect(Collectors.joining("; "))));
     }
   }
 }

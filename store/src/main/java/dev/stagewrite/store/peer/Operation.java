@@ -2,5 +2,14 @@ package dev.stagewrite.store.peer;
 
 /** The calls between nodes. Each is {@code POST /<operation>/<group index>}. */
 public enum Operation {
-  APPEND_ENTRIES, REQUEST_VOTE, INSTALL_SNAPSHOT, START_ELECTION, GET_STATUS, GET_TERM, READ_KEYS, WRITE_KEYS, READ_BODY, WRITE_BODY
+  APPEND_ENTRIES,
+  REQUEST_VOTE,
+  INSTALL_SNAPSHOT,
+  START_ELECTION,
+  GET_STATUS,
+  GET_TERM,
+  READ_KEYS,
+  WRITE_KEYS,
+  READ_BODY,
+  WRITE_BODY
 }

@@ -1,31 +1,34 @@
 package dev.stagewrite.store.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import dev.stagewrite.store.peer.Operation;
+import java.io.IOException;
 import java.util.Comparator;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.stagewrite.store.peer.Operation;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Sends the leader's log to one follower. Unlike the default appender of Ratis, it goes back below the follower's acknowledged index when the follower has lost entries, never misses a wake-up, and does not mistake a follower's slow fsync for a lost quorum. See journal/store-raft.md.
+ * Sends the leader's log to one follower. Unlike the default appender of Ratis, it goes back below
+ * the follower's acknowledged index when the follower has lost entries, never misses a wake-up, and
+ * does not mistake a follower's slow fsync for a lost quorum. See journal/store-raft.md.
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
@@ -36,17 +39,33 @@ final class FollowerAppender extends LogAppenderBase {
   private final int followerIndex;
   private boolean reachable = true;
 
-  FollowerAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftTransport transport) {
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      RaftTransport transport) {
     super(division, leader, follower);
     this.transport = transport;
     followerIndex = RaftTransport.toNodeIndex(follower.getId());
   }
 
-  @Override public long getCallId() { return CallId.get(); }
-  @Override public Comparator<Long> getCallIdComparator() { return CallId.getComparator(); }
-  @Override public void notifyLogAppender() { wakeUps.release(); }
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
 
-  @Override public void run() throws InterruptedException {
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeUps.release();
+  }
+
+  @Override
+  public void run() throws InterruptedException {
     while (isRunning()) {
       try {
         if (!reachable) {
@@ -56,12 +75,20 @@ final class FollowerAppender extends LogAppenderBase {
         }
         wakeUps.drainPermits();
         SnapshotInfo snapshot = shouldInstallSnapshot();
-        if (snapshot != null) { sendSnapshot(snapshot); } else if (shouldSendAppendEntries()) { sendEntries(); } else {
-          boolean unused = wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        if (snapshot != null) {
+          sendSnapshot(snapshot);
+        } else if (shouldSendAppendEntries()) {
+          sendEntries();
+        } else {
+          wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
         }
       } catch (IOException | ExecutionException | RuntimeException e) {
-        if (e instanceof RaftLogIOException && isRunning() && shouldInstallSnapshot() == null) { getStateMachine().reportFailure(e); }
-        if (reachable && isRunning()) { LOGGER.warn("{}: cannot replicate: {}", getFollower().getName(), e.getMessage()); }
+        if (e instanceof RaftLogIOException && isRunning() && shouldInstallSnapshot() == null) {
+          getStateMachine().reportFailure(e);
+        }
+        if (reachable && isRunning()) {
+          LOGGER.warn("{}: cannot replicate: {}", getFollower().getName(), e.getMessage());
+        }
         reachable = false;
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
@@ -72,7 +99,9 @@ final class FollowerAppender extends LogAppenderBase {
     resetHeartbeatTrigger();
     AppendEntriesRequestProto request = buildRequest();
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-    AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
     getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -82,7 +111,8 @@ final class FollowerAppender extends LogAppenderBase {
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
       }
-      case INCONSISTENCY -> getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      case INCONSISTENCY ->
+          getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       default -> rejectLeadership(reply.getTerm());
     }
   }
@@ -92,30 +122,44 @@ final class FollowerAppender extends LogAppenderBase {
     return request != null ? request : newAppendEntriesRequest(CallId.getAndIncrement(), true);
   }
 
-  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, ExecutionException, InterruptedException {
-    LOGGER.info("{}: sending the snapshot at index {}", getFollower().getName(), snapshot.getIndex());
+  private void sendSnapshot(SnapshotInfo snapshot)
+      throws IOException, ExecutionException, InterruptedException {
+    LOGGER.info(
+        "{}: sending the snapshot at index {}", getFollower().getName(), snapshot.getIndex());
     AtomicInteger transferCount = getStateMachine().getOutgoingTransferCount();
     transferCount.incrementAndGet();
     try {
-      for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      for (InstallSnapshotRequestProto request :
+          newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
         getFollower().updateLastRpcSendTime(false);
-        InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(callFollower(Operation.INSTALL_SNAPSHOT, request.toByteArray()));
-        if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) { break; }
-        if (reply.getResult() != InstallSnapshotResult.SUCCESS) { rejectLeadership(reply.getTerm()); }
+        InstallSnapshotReplyProto reply =
+            InstallSnapshotReplyProto.parseFrom(
+                callFollower(Operation.INSTALL_SNAPSHOT, request.toByteArray()));
+        if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+          break;
+        }
+        if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+          rejectLeadership(reply.getTerm());
+        }
       }
       getFollower().setSnapshotIndex(snapshot.getIndex());
       getFollower().setAttemptedToInstallSnapshot();
-    } finally { transferCount.decrementAndGet(); }
+    } finally {
+      transferCount.decrementAndGet();
+    }
   }
 
-  private GroupStateMachine getStateMachine() { return (GroupStateMachine) getServer().getStateMachine(); }
+  private GroupStateMachine getStateMachine() {
+    return (GroupStateMachine) getServer().getStateMachine();
+  }
 
- private void rejectLeadership(long followerTerm) throws IOException {
+  private void rejectLeadership(long followerTerm) throws IOException {
     onFollowerTerm(followerTerm);
     throw new IOException("the follower refused the request at term " + followerTerm);
   }
 
-  private byte[] callFollower(Operation operation, byte[] content) throws ExecutionException, InterruptedException {
+  private byte[] callFollower(Operation operation, byte[] content)
+      throws ExecutionException, InterruptedException {
     CompletableFuture<byte[]> response = transport.sendRequest(followerIndex, operation, content);
     CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
     while (true) {
@@ -124,11 +168,15 @@ final class FollowerAppender extends LogAppenderBase {
         getFollower().updateLastRpcResponseTime();
         return reply;
       } catch (TimeoutException e) {
-        if (probe.isDone()) { probe = probeFollower().thenRun(getFollower()::updateLastRpcResponseTime); }
+        if (probe.isDone()) {
+          probe = probeFollower().thenRun(getFollower()::updateLastRpcResponseTime);
+        }
       }
     }
   }
 
   /** Succeeds if the follower takes part in Raft. It does not wait for the follower's disk. */
-  private CompletableFuture<byte[]> probeFollower() { return transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]); }
+  private CompletableFuture<byte[]> probeFollower() {
+    return transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]);
+  }
 }

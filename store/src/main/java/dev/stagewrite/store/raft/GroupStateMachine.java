@@ -1,18 +1,18 @@
 package dev.stagewrite.store.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.stagewrite.store.state.BodyListener;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.store.peer.Codec;
-import java.util.concurrent.CompletableFuture;
+import dev.stagewrite.store.state.BodyListener;
 import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.GroupState;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
 import dev.stagewrite.store.state.WriteBatch;
-import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -24,10 +24,13 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
 /** Connects a {@link GroupState} to Ratis. */
 final class GroupStateMachine extends BaseStateMachine {
   /** Replaying an entry costs about as much as this many bytes of its content. */
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
+
   private final Path databaseDirectory;
   private final SnapshotStorage snapshots;
   private final BodyListener bodyListener;
@@ -42,65 +45,109 @@ final class GroupStateMachine extends BaseStateMachine {
     this.bodyListener = bodyListener;
   }
 
-  @Override public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
     super.initialize(server, groupId, storage);
     snapshots.init(storage);
     reinitialize();
   }
 
-  @Override public void pause() {
-    try { snapshots.syncTransfers(); } catch (IOException e) { throw new UncheckedIOException(e); }
+  @Override
+  public void pause() {
+    try {
+      snapshots.syncTransfers();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     getLifeCycle().transition(LifeCycle.State.PAUSING);
     getLifeCycle().transition(LifeCycle.State.PAUSED);
   }
 
-  @Override public void reinitialize() throws IOException {
+  @Override
+  public void reinitialize() throws IOException {
     close();
-    getLifeCycle().startAndTransition(() -> {
-      state = new GroupState(new Database(databaseDirectory, snapshots.loadLatestSnapshot(), this::reportFailure));
-      SnapshotInfo snapshot = snapshots.getLatestSnapshot();
-      if (snapshot != null) { setLastAppliedTermIndex(snapshot.getTermIndex()); }
-    }, IOException.class);
+    getLifeCycle()
+        .startAndTransition(
+            () -> {
+              state =
+                  new GroupState(
+                      new Database(
+                          databaseDirectory, snapshots.loadLatestSnapshot(), this::reportFailure));
+              SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+              if (snapshot != null) {
+                setLastAppliedTermIndex(snapshot.getTermIndex());
+              }
+            },
+            IOException.class);
     bodyListener.handleStateLoaded();
   }
 
-  @Override public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    byte[] response = getState().applyBatch(Codec.decodeBytes(content, WriteBatch.class), entry.getIndex(), bodyListener);
+    byte[] response =
+        getState()
+            .applyBatch(
+                Codec.decodeBytes(content, WriteBatch.class), entry.getIndex(), bodyListener);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     bytesSinceSnapshot.addAndGet((long) content.length + ENTRY_OVERHEAD_BYTES);
-    return CompletableFuture.completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(response)));
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(response)));
   }
 
-  @Override public long takeSnapshot() throws IOException {
+  @Override
+  public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
     snapshots.writeSnapshot(getState().database(), applied);
     return applied.getIndex();
   }
 
-  @Override public SnapshotStorage getStateMachineStorage() { return snapshots; }
+  @Override
+  public SnapshotStorage getStateMachineStorage() {
+    return snapshots;
+  }
 
-  @Override public void notifyLogFailed(Throwable cause, LogEntryProto entry) { reportFailure(cause); }
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    reportFailure(cause);
+  }
 
-  /** Returns true once for every {@code intervalBytes} applied, except while a follower is receiving the current snapshot. */
+  /**
+   * Returns true once for every {@code intervalBytes} applied, except while a follower is receiving
+   * the current snapshot.
+   */
   boolean claimSnapshot(long intervalBytes) {
     boolean due = outgoingTransferCount.get() == 0 && bytesSinceSnapshot.get() >= intervalBytes;
-    if (due) { bytesSinceSnapshot.set(0); }
+    if (due) {
+      bytesSinceSnapshot.set(0);
+    }
     return due;
   }
 
-  AtomicInteger getOutgoingTransferCount() { return outgoingTransferCount; }
+  AtomicInteger getOutgoingTransferCount() {
+    return outgoingTransferCount;
+  }
 
-  GroupState getState() { return requireNonNull(state); }
+  GroupState getState() {
+    return requireNonNull(state);
+  }
 
-  void reportFailure(Throwable cause) { failure = cause; }
+  void reportFailure(Throwable cause) {
+    failure = cause;
+  }
 
   /** Returns the storage failure that requires a restart of the replica, if any. */
-  @Nullable Throwable getFailure() { return failure; }
+  @Nullable Throwable getFailure() {
+    return failure;
+  }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     GroupState current = state;
-    if (current != null) { current.database().close(); }
+    if (current != null) {
+      current.database().close();
+    }
   }
 }

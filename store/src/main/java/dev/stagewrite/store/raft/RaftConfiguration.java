@@ -1,8 +1,8 @@
 package dev.stagewrite.store.raft;
 
-import java.util.List;
-import java.nio.file.Path;
 import dev.stagewrite.store.disk.StorageSettings;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -11,14 +11,17 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+
 /** The Ratis properties of a replica. */
 final class RaftConfiguration {
   // A follower notices a dead leader after one to two timeouts.
   private static final long MINIMUM_ELECTION_TIMEOUT_MILLIS = 500;
   private static final long MAXIMUM_ELECTION_TIMEOUT_MILLIS = 750;
+
   private RaftConfiguration() {}
 
-  static RaftProperties createProperties(Path logDirectory, StorageSettings settings, boolean singleNode) {
+  static RaftProperties createProperties(
+      Path logDirectory, StorageSettings settings, boolean singleNode) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(logDirectory.toFile()));
@@ -28,7 +31,8 @@ final class RaftConfiguration {
       Rpc.setFirstElectionTimeoutMin(properties, toDuration(10));
       Rpc.setFirstElectionTimeoutMax(properties, toDuration(20));
     }
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(singleNode ? Integer.MAX_VALUE : 1500));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, toDuration(singleNode ? Integer.MAX_VALUE : 1500));
     // By default Ratis shuts down after a process pause of 60 s.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     // Sessions deduplicate writes, so the retry cache is unused.
@@ -39,7 +43,9 @@ final class RaftConfiguration {
     Log.setAppendEntriesComposeEnabled(properties, false);
     // A torn or corrupt tail is truncated; the recovery gate treats that like any rollback. A
     // single node has no other copy, so it refuses to start instead.
-    Log.setCorruptionPolicy(properties, singleNode ? Log.CorruptionPolicy.EXCEPTION : Log.CorruptionPolicy.WARN_AND_RETURN);
+    Log.setCorruptionPolicy(
+        properties,
+        singleNode ? Log.CorruptionPolicy.EXCEPTION : Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.snapshotIntervalBytes() / 8));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);
@@ -50,5 +56,7 @@ final class RaftConfiguration {
     return properties;
   }
 
-  private static TimeDuration toDuration(long millis) { return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS); }
+  private static TimeDuration toDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
 }

@@ -1,15 +1,13 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerClient;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import dev.stagewrite.store.peer.Operation;
-import dev.stagewrite.store.peer.PeerClient;
-import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
-import java.io.InterruptedIOException;
-import java.net.InetSocketAddress;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -32,30 +30,56 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-/** Sends one replica's Raft messages through a {@link PeerClient}, subject to its {@link RecoveryGate}. */
+
+/**
+ * Sends one replica's Raft messages through a {@link PeerClient}, subject to its {@link
+ * RecoveryGate}.
+ */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
   /** Instantiated by Ratis by name; returns the transport from the server's parameters. */
   public static final class Type implements RpcType {
-    @Override public String name() { return Type.class.getName(); }
-    @Override public RpcFactory newFactory(Parameters parameters) { return parameters.getNonNull(name(), RaftTransport.class); }
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), RaftTransport.class);
+    }
   }
 
   private final ReplicaEnvironment environment;
   private final int groupIndex;
   private final RecoveryGate gate;
 
-  RaftTransport(ReplicaEnvironment environment, int groupIndex, RecoveryGate gate) { this.environment = environment; this.groupIndex = groupIndex; this.gate = gate; }
+  RaftTransport(ReplicaEnvironment environment, int groupIndex, RecoveryGate gate) {
+    this.environment = environment;
+    this.groupIndex = groupIndex;
+    this.gate = gate;
+  }
 
   /** Peer ids hold no address, so a node may move to another host. */
-  static RaftPeerId toPeerId(int nodeIndex) { return RaftPeerId.valueOf("node" + nodeIndex); }
+  static RaftPeerId toPeerId(int nodeIndex) {
+    return RaftPeerId.valueOf("node" + nodeIndex);
+  }
 
-  static int toNodeIndex(RaftPeerId peerId) { return Integer.parseInt(peerId.toString().substring("node".length())); }
+  static int toNodeIndex(RaftPeerId peerId) {
+    return Integer.parseInt(peerId.toString().substring("node".length()));
+  }
 
-  CompletableFuture<byte[]> sendRequest(int nodeIndex, Operation operation, byte[] content) { return environment.sendRequest(nodeIndex, operation, groupIndex, content); }
+  CompletableFuture<byte[]> sendRequest(int nodeIndex, Operation operation, byte[] content) {
+    return environment.sendRequest(nodeIndex, operation, groupIndex, content);
+  }
 
-  private byte[] callPeer(RaftRpcRequestProto header, Operation operation, MessageLite request) throws IOException {
+  private byte[] callPeer(RaftRpcRequestProto header, Operation operation, MessageLite request)
+      throws IOException {
     try {
-      return sendRequest(toNodeIndex(RaftPeerId.valueOf(header.getReplyId())), operation, request.toByteArray()).get();
+      return sendRequest(
+              toNodeIndex(RaftPeerId.valueOf(header.getReplyId())),
+              operation,
+              request.toByteArray())
+          .get();
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     } catch (InterruptedException e) {
@@ -64,31 +88,68 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
-  @Override public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) { throw new IOException("a replica that has not caught up cannot be a candidate"); }
-    return RequestVoteReplyProto.parseFrom(callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request));
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) {
+      throw new IOException("a replica that has not caught up cannot be a candidate");
+    }
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request));
   }
 
-  @Override public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-    return AppendEntriesReplyProto.parseFrom(callPeer(request.getServerRequest(), Operation.APPEND_ENTRIES, request));
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.APPEND_ENTRIES, request));
   }
 
-  @Override public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(callPeer(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
   }
 
-  @Override public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(callPeer(request.getServerRequest(), Operation.START_ELECTION, request));
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.START_ELECTION, request));
   }
 
-  @Override public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) { return new FollowerAppender(division, leader, follower, this); }
-  @Override public RaftServerRpc newRaftServerRpc(RaftServer server) { return this; }
-  @Override public RpcType getRpcType() { return new Type(); }
-  @Override public InetSocketAddress getInetSocketAddress() { return InetSocketAddress.createUnresolved(toPeerId(environment.topology().nodeIndex()).toString(), 0); }
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    return new FollowerAppender(division, leader, follower, this);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved(
+        toPeerId(environment.topology().nodeIndex()).toString(), 0);
+  }
 
   // The node owns the connections and the listening ports.
-  @Override public void start() {}
-  @Override public void close() {}
-  @Override public void addRaftPeers(Collection<RaftPeer> peers) {}
-  @Override public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
 }

@@ -1,21 +1,25 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.state.BodyListener;
-import java.util.concurrent.CountDownLatch;
+import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.state.BodyListener;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
-/** Keeps this node's replica of one group running: recovers it, compacts its log, reopens it after a storage failure and replaces it if it is corrupt. */
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's replica of one group running: recovers it, compacts its log, reopens it after a
+ * storage failure and replaces it if it is corrupt.
+ */
 public final class Replica implements AutoCloseable {
   static final String RECOVERING = "RECOVERING";
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
@@ -34,20 +38,36 @@ public final class Replica implements AutoCloseable {
   private volatile String closedReason = "it is starting";
 
   public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener) {
-    this.environment = environment; this.groupIndex = groupIndex; this.bodyListener = bodyListener;
+    this.environment = environment;
+    this.groupIndex = groupIndex;
+    this.bodyListener = bodyListener;
     otherMembers = environment.topology().getOtherMembers(groupIndex);
     directory = environment.directory().getGroupDirectory(groupIndex).resolve("replica");
     thread = new Thread(this::runUntilClosed, "replica-" + groupIndex);
   }
 
-  public void startReplica() { thread.start(); }
+  public void startReplica() {
+    thread.start();
+  }
 
-  public Optional<RaftMember> findMember() { return Optional.ofNullable(member); }
+  public Optional<RaftMember> findMember() {
+    return Optional.ofNullable(member);
+  }
 
   /** Returns the running member, or throws a 503 failure. */
-  public RaftMember requireMember() { return findMember().orElseThrow(() -> Failures.createUnavailable("the replica of group " + groupIndex + " is not open: " + closedReason)); }
+  public RaftMember requireMember() {
+    return findMember()
+        .orElseThrow(
+            () ->
+                Failures.createUnavailable(
+                    "the replica of group " + groupIndex + " is not open: " + closedReason));
+  }
 
-  public GroupHealth getHealth() { return findMember().map(RaftMember::getHealth).orElse(new GroupHealth(groupIndex, RECOVERING, 0)); }
+  public GroupHealth getHealth() {
+    return findMember()
+        .map(RaftMember::getHealth)
+        .orElse(new GroupHealth(groupIndex, RECOVERING, 0));
+  }
 
   private void runUntilClosed() {
     boolean failedBefore = false;
@@ -55,17 +75,23 @@ public final class Replica implements AutoCloseable {
       boolean opened = false;
       try (RaftMember current = new RaftMember(environment, groupIndex, directory, bodyListener)) {
         current.startServer();
-        if (failedBefore) { current.getState().database().verifyChecksums(); }
+        if (failedBefore) {
+          current.getState().database().verifyChecksums();
+        }
         opened = true;
         member = current;
         try {
           recoverMember(current);
           superviseMember(current);
-        } finally { member = null; }
+        } finally {
+          member = null;
+        }
       } catch (IOException | RuntimeException e) {
         closedReason = String.valueOf(e.getMessage());
         LOGGER.error("group={} the replica in {} failed: {}", groupIndex, directory, e.toString());
-        if (!opened && failedBefore) { replaceCorruptReplica(); }
+        if (!opened && failedBefore) {
+          replaceCorruptReplica();
+        }
         failedBefore = true;
       }
     } while (waitWhileOpen(REOPEN_DELAY_MILLIS));
@@ -75,7 +101,10 @@ public final class Replica implements AutoCloseable {
   private void recoverMember(RaftMember current) throws IOException {
     RecoveryGate gate = current.getGate();
     StatusPoller poller = new StatusPoller(environment, groupIndex);
-    boolean mayStartElection = !otherMembers.isEmpty() && environment.topology().getMembers(groupIndex).get(0) == environment.topology().nodeIndex();
+    boolean mayStartElection =
+        !otherMembers.isEmpty()
+            && environment.topology().getMembers(groupIndex).get(0)
+                == environment.topology().nodeIndex();
     int pollCount = 0;
     do {
       current.checkStorage();
@@ -84,20 +113,30 @@ public final class Replica implements AutoCloseable {
       OptionalLong fenceTerm = gate.findFenceTerm();
       ReplicaStatus own = current.getStatus();
       if (!gate.isFenced() && fenceTerm.isPresent()) {
-        if (!otherMembers.isEmpty()) { current.adoptTerm(Math.max(own.term(), fenceTerm.getAsLong())); }
+        if (!otherMembers.isEmpty()) {
+          current.adoptTerm(Math.max(own.term(), fenceTerm.getAsLong()));
+        }
         gate.markFenced();
       }
       gate.recordApplied(current.getLastApplied());
       if (gate.isCaughtUp() && own.leaderKnown()) {
-        LOGGER.info("group={} caught up at index {}", groupIndex, current.getLastApplied().getIndex());
+        LOGGER.info(
+            "group={} caught up at index {}", groupIndex, current.getLastApplied().getIndex());
         return;
       }
       // The preferred leader goes first, which shortens the start and spreads the leaders.
-      if (mayStartElection && !own.leaderKnown() && gate.isSufficient(own.toLastEntry()) && statuses.values().stream().anyMatch(ReplicaStatus::fenced) && statuses.values().stream().noneMatch(ReplicaStatus::leaderKnown)) {
+      if (mayStartElection
+          && !own.leaderKnown()
+          && gate.isSufficient(own.toLastEntry())
+          && statuses.values().stream().anyMatch(ReplicaStatus::fenced)
+          && statuses.values().stream().noneMatch(ReplicaStatus::leaderKnown)) {
         mayStartElection = false;
         current.startElection();
       }
-      if (++pollCount % POLLS_PER_REPORT == 0) { LOGGER.warn("group={} is recovering; unreachable members: {}", groupIndex, poller.getFailures()); }
+      if (++pollCount % POLLS_PER_REPORT == 0) {
+        LOGGER.warn(
+            "group={} is recovering; unreachable members: {}", groupIndex, poller.getFailures());
+      }
     } while (waitWhileOpen(POLL_INTERVAL_MILLIS));
   }
 
@@ -110,34 +149,55 @@ public final class Replica implements AutoCloseable {
       slowPollCount = Math.max(0, slowPollCount + (current.isSlowestLeader() ? 1 : -1));
       if (slowPollCount >= SLOW_POLL_LIMIT) {
         slowPollCount = 0;
-        LOGGER.warn("group={} transfers leadership to node {}: the local disk is slow", groupIndex, otherMembers.get(0));
+        LOGGER.warn(
+            "group={} transfers leadership to node {}: the local disk is slow",
+            groupIndex,
+            otherMembers.get(0));
         current.transferLeadership(otherMembers.get(0));
       }
     }
   }
 
-  /** Sets the replica aside, so that it restarts empty, if its disk has space and every other member has a readable log. */
+  /**
+   * Sets the replica aside, so that it restarts empty, if its disk has space and every other member
+   * has a readable log.
+   */
   private void replaceCorruptReplica() {
     try {
       environment.directory().requireSpace(0);
       StatusPoller poller = new StatusPoller(environment, groupIndex);
-      if (!otherMembers.isEmpty() && poller.readStatuses().stream().allMatch(status -> status.lastEntryTerm() > 0)) {
+      if (!otherMembers.isEmpty()
+          && poller.readStatuses().stream().allMatch(status -> status.lastEntryTerm() > 0)) {
         Path target = directory.resolveSibling("corrupt-replica");
         DurableFiles.deleteTree(target);
         DurableFiles.movePath(directory, target);
-        LOGGER.warn("group={} moved the unreadable replica to {} and copies the group from its peers", groupIndex, target);
+        LOGGER.warn(
+            "group={} moved the unreadable replica to {} and copies the group from its peers",
+            groupIndex,
+            target);
       }
     } catch (IOException | RuntimeException e) {
-      LOGGER.error("group={} cannot replace the unreadable replica yet: {}", groupIndex, e.getMessage());
+      LOGGER.error(
+          "group={} cannot replace the unreadable replica yet: {}", groupIndex, e.getMessage());
     }
   }
 
   private boolean waitWhileOpen(long millis) {
-    try { return !closing.await(millis, TimeUnit.MILLISECONDS); } catch (InterruptedException e) { Thread.currentThread().interrupt(); return false; }
+    try {
+      return !closing.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     closing.countDown();
-    try { thread.join(); } catch (InterruptedException e) { Thread.currentThread().interrupt(); }
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -1,22 +1,34 @@
 package dev.stagewrite.store.raft;
 
-import java.util.concurrent.CompletableFuture;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.disk.DataDirectory;
-import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * What the replicas of a node share.
  *
  * @param raftContext the event loop that carries Raft messages only
  */
-public record ReplicaEnvironment(Topology topology, DataDirectory directory, StorageSettings settings, Context raftContext, PeerClient raftClient) {
-  CompletableFuture<byte[]> sendRequest(int nodeIndex, Operation operation, int groupIndex, byte[] content) {
+public record ReplicaEnvironment(
+    Topology topology,
+    DataDirectory directory,
+    StorageSettings settings,
+    Context raftContext,
+    PeerClient raftClient) {
+  CompletableFuture<byte[]> sendRequest(
+      int nodeIndex, Operation operation, int groupIndex, byte[] content) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-raftContext.runOnContext(unused -> raftClient.callPeer(nodeIndex, operation, groupIndex, Buffer.buffer(content)).onSuccess(body -> response.complete(body.getBytes())).onFailure(response::completeExceptionally));
+    raftContext.runOnContext(
+        unused ->
+            raftClient
+                .callPeer(nodeIndex, operation, groupIndex, Buffer.buffer(content))
+                .onSuccess(body -> response.complete(body.getBytes()))
+                .onFailure(response::completeExceptionally));
     return response;
   }
 }

@@ -1,16 +1,16 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.state.Database;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.store.disk.DurableFiles;
+import dev.stagewrite.store.state.Database;
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import static java.util.Objects.requireNonNull;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -18,6 +18,8 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps snapshots as RocksDB checkpoints in directories named {@code <term>_<index>}. */
 final class SnapshotStorage implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("(\\d+)_(\\d+)");
@@ -30,15 +32,29 @@ final class SnapshotStorage implements StateMachineStorage {
     transferDirectory = replicaDirectory.resolve("transfers");
   }
 
-  @Override public void init(RaftStorage storage) throws IOException {
+  @Override
+  public void init(RaftStorage storage) throws IOException {
     DurableFiles.createDirectory(directory);
     deleteTransfers();
   }
 
-  @Override public void format() {}
-  @Override public File getSnapshotDir() { return directory.toFile(); }
-  @Override public File getTmpDir() { return transferDirectory.toFile(); }
-  @Override public @Nullable SnapshotInfo getLatestSnapshot() { return latest; }
+  @Override
+  public void format() {}
+
+  @Override
+  public File getSnapshotDir() {
+    return directory.toFile();
+  }
+
+  @Override
+  public File getTmpDir() {
+    return transferDirectory.toFile();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
 
   /** Makes the newest snapshot on disk the latest, and returns its directory. */
   synchronized @Nullable Path loadLatestSnapshot() throws IOException {
@@ -46,11 +62,18 @@ final class SnapshotStorage implements StateMachineStorage {
     SnapshotInfo snapshot = null;
     for (Path path : DurableFiles.listDirectory(directory)) {
       Matcher name = NAME.matcher(path.getFileName().toString());
-      if (name.matches() && (snapshot == null || Long.parseLong(name.group(2)) > snapshot.getIndex())) {
+      if (name.matches()
+          && (snapshot == null || Long.parseLong(name.group(2)) > snapshot.getIndex())) {
         newest = path;
         // Ratis adds a digest file beside each file that it receives.
-        List<FileInfo> files = DurableFiles.listDirectory(path).stream().filter(file -> !file.toString().endsWith(".md5")).map(file -> new FileInfo(file, null)).toList();
-        snapshot = new FileListSnapshotInfo(files, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
+        List<FileInfo> files =
+            DurableFiles.listDirectory(path).stream()
+                .filter(file -> !file.toString().endsWith(".md5"))
+                .map(file -> new FileInfo(file, null))
+                .toList();
+        snapshot =
+            new FileListSnapshotInfo(
+                files, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
       }
     }
     latest = snapshot;
@@ -67,17 +90,25 @@ final class SnapshotStorage implements StateMachineStorage {
     loadLatestSnapshot();
   }
 
-  @Override public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
     Path retained = getPath(requireNonNull(latest).getTermIndex());
     for (Path path : DurableFiles.listDirectory(directory)) {
-      if (!path.equals(retained)) { DurableFiles.deleteTree(path); }
+      if (!path.equals(retained)) {
+        DurableFiles.deleteTree(path);
+      }
     }
   }
 
   /** Makes a received snapshot durable; Ratis deletes the log without doing so. */
-  void syncTransfers() throws IOException { DurableFiles.syncTree(transferDirectory); }
+  void syncTransfers() throws IOException {
+    DurableFiles.syncTree(transferDirectory);
+  }
 
-  /** Makes the snapshot that Ratis has just moved into place durable and visible, before it is acknowledged. */
+  /**
+   * Makes the snapshot that Ratis has just moved into place durable and visible, before it is
+   * acknowledged.
+   */
   void completeTransfer() throws IOException {
     DurableFiles.syncPath(requireNonNull(directory.getParent()));
     loadLatestSnapshot();
@@ -89,5 +120,7 @@ final class SnapshotStorage implements StateMachineStorage {
     DurableFiles.createDirectory(transferDirectory);
   }
 
-  private Path getPath(TermIndex termIndex) { return directory.resolve(termIndex.getTerm() + "_" + termIndex.getIndex()); }
+  private Path getPath(TermIndex termIndex) {
+    return directory.resolve(termIndex.getTerm() + "_" + termIndex.getIndex());
+  }
 }

@@ -1,4 +1,7 @@
-/** Runs one replica of a group on Apache Ratis, and keeps it out of elections until it has caught up. */
+/**
+ * Runs one replica of a group on Apache Ratis, and keeps it out of elections until it has caught
+ * up.
+ */
 @NullMarked
 package dev.stagewrite.store.raft;
 

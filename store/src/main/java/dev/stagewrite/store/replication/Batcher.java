@@ -1,17 +1,21 @@
 package dev.stagewrite.store.replication;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
 import dev.stagewrite.store.peer.Failures;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Queue;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
-/** Sends requests in batches, one batch at a time. An idle batcher sends at once; a batch is whatever arrived during the previous one. */
+
+/**
+ * Sends requests in batches, one batch at a time. An idle batcher sends at once; a batch is
+ * whatever arrived during the previous one.
+ */
 final class Batcher<Q, R> {
   private record Pending<Q, R>(Q request, CompletableFuture<R> result) {}
 
@@ -23,8 +27,15 @@ final class Batcher<Q, R> {
   private final AtomicBoolean active = new AtomicBoolean();
 
   /** {@code sender} runs on {@code context} and returns one result for each request. */
-  Batcher(Context context, ToIntFunction<Q> weigher, int weightLimit, Function<List<Q>, Future<List<R>>> sender) {
-    this.context = context; this.weigher = weigher; this.weightLimit = weightLimit; this.sender = sender;
+  Batcher(
+      Context context,
+      ToIntFunction<Q> weigher,
+      int weightLimit,
+      Function<List<Q>, Future<List<R>>> sender) {
+    this.context = context;
+    this.weigher = weigher;
+    this.weightLimit = weightLimit;
+    this.sender = sender;
   }
 
   /** May be called on any context, and completes on it. */
@@ -36,7 +47,9 @@ final class Batcher<Q, R> {
   }
 
   private void scheduleBatch() {
-    if (!queue.isEmpty() && active.compareAndSet(false, true)) { context.runOnContext(unused -> sendBatch()); }
+    if (!queue.isEmpty() && active.compareAndSet(false, true)) {
+      context.runOnContext(unused -> sendBatch());
+    }
   }
 
   private void sendBatch() {
@@ -46,16 +59,30 @@ final class Batcher<Q, R> {
       weight += weigher.applyAsInt(pending.request());
       batch.add(pending);
     }
-    Future.succeededFuture(batch.stream().map(Pending::request).toList()).compose(sender).onComplete(results -> {
-      for (int index = 0; index < batch.size(); index++) {
-        if (results.succeeded()) { batch.get(index).result().complete(results.result().get(index)); } else { batch.get(index).result().completeExceptionally(Failures.convertFailure(results.cause())); }
-      }
-      if (results.failed() && !Failures.isDiskFull(results.cause())) {
-        // Otherwise each batch of a backlog would wait for its own timeout.
-        for (Pending<Q, R> waiting = queue.poll(); waiting != null; waiting = queue.poll()) { waiting.result().completeExceptionally(Failures.convertFailure(results.cause())); }
-      }
-      active.set(false);
-      scheduleBatch();
-    });
+    Future.succeededFuture(batch.stream().map(Pending::request).toList())
+        .compose(sender)
+        .onComplete(
+            results -> {
+              for (int index = 0; index < batch.size(); index++) {
+                if (results.succeeded()) {
+                  batch.get(index).result().complete(results.result().get(index));
+                } else {
+                  batch
+                      .get(index)
+                      .result()
+                      .completeExceptionally(Failures.convertFailure(results.cause()));
+                }
+              }
+              if (results.failed() && !Failures.isDiskFull(results.cause())) {
+                // Otherwise each batch of a backlog would wait for its own timeout.
+                for (Pending<Q, R> waiting = queue.poll();
+                    waiting != null;
+                    waiting = queue.poll()) {
+                  waiting.result().completeExceptionally(Failures.convertFailure(results.cause()));
+                }
+              }
+              active.set(false);
+              scheduleBatch();
+            });
   }
 }

@@ -1,29 +1,35 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyId;
-import java.util.concurrent.CompletableFuture;
+import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.state.StoredValue;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import dev.stagewrite.store.state.Mutation;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.stagewrite.store.peer.Operation;
 import java.util.Optional;
-import dev.stagewrite.store.peer.PeerClient;
-import dev.stagewrite.store.backend.StoreException;
-import dev.stagewrite.store.state.StoredValue;
-import dev.stagewrite.store.peer.Topology;
-import dev.stagewrite.store.backend.KeyValueStore.Entry;
-import dev.stagewrite.store.backend.KeyValueStore.Outcome;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-/** This node's access to the keys of one group. Methods may be called on any context, and complete on it. */
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's access to the keys of one group. Methods may be called on any context, and complete
+ * on it.
+ */
 final class GroupClient {
   private static final int READ_BATCH_KEY_LIMIT = 128;
   private static final int WRITE_BATCH_BYTE_LIMIT = 1 << 20;
+
   /** Ratis refuses an entry above 4 MiB, so one mutation must stay well below the remainder. */
   private static final int MUTATION_BYTE_LIMIT = 2 << 20;
+
   private static final int FIELD_OVERHEAD_BYTES = 192;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final long PROBE_RETRY_MILLIS = 50;
@@ -33,36 +39,71 @@ final class GroupClient {
   private final LeaderCaller leader;
   private final WriterSession session;
   private final Batcher<String, StoredValue> reads;
+
   /** An empty request only causes a batch to be sent. */
   private final Batcher<List<Mutation>, List<Outcome>> writes;
 
-  GroupClient(Context context, Topology topology, int groupIndex, PeerClient client, @Nullable LocalGroup localGroup) {
-    this.context = context; this.localGroup = localGroup;
+  GroupClient(
+      Context context,
+      Topology topology,
+      int groupIndex,
+      PeerClient client,
+      @Nullable LocalGroup localGroup) {
+    this.context = context;
+    this.localGroup = localGroup;
     nodeIndex = topology.nodeIndex();
     leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
     session = new WriterSession(nodeIndex, leader);
     reads = new Batcher<>(context, key -> 1, READ_BATCH_KEY_LIMIT, keys -> sendRead(keys, null));
-    writes = new Batcher<>(context, mutations -> mutations.stream().mapToInt(GroupClient::estimateSize).sum(), WRITE_BATCH_BYTE_LIMIT, this::sendWrites);
+    writes =
+        new Batcher<>(
+            context,
+            mutations -> mutations.stream().mapToInt(GroupClient::estimateSize).sum(),
+            WRITE_BATCH_BYTE_LIMIT,
+            this::sendWrites);
   }
 
   /** Opens the session, and from then on keeps its watermark and {@link #isAvailable} current. */
   void startProbing() {
-    context.runOnContext(unused -> (session.needsUpdate() ? writes.submitRequest(List.of()) : sendRead(List.of(), null))
-        .onComplete(result -> context.owner().setTimer(result.succeeded() ? PROBE_INTERVAL_MILLIS : PROBE_RETRY_MILLIS, timer -> startProbing())));
+    context.runOnContext(
+        unused ->
+            (session.needsUpdate() ? writes.submitRequest(List.of()) : sendRead(List.of(), null))
+                .onComplete(
+                    result ->
+                        context
+                            .owner()
+                            .setTimer(
+                                result.succeeded() ? PROBE_INTERVAL_MILLIS : PROBE_RETRY_MILLIS,
+                                timer -> startProbing())));
   }
 
-  boolean isAvailable() { return session.isOpen() && !leader.hasOutage(); }
+  boolean isAvailable() {
+    return session.isOpen() && !leader.hasOutage();
+  }
 
-  Future<Optional<Entry>> getEntry(String key) { return reads.submitRequest(key).map(StoredValue::decodeEntry); }
+  Future<Optional<Entry>> getEntry(String key) {
+    return reads.submitRequest(key).map(StoredValue::decodeEntry);
+  }
 
   Future<List<Entry>> listEntries(ReadRequest.Listing listing) {
     CompletableFuture<List<StoredValue>> result = new CompletableFuture<>();
-    context.runOnContext(unused -> sendRead(List.of(), listing).onSuccess(result::complete).onFailure(result::completeExceptionally));
-    return Future.fromCompletionStage(result, context.owner().getOrCreateContext()).map(values -> values.stream().map(value -> value.decodeEntry().orElseThrow()).toList());
+    context.runOnContext(
+        unused ->
+            sendRead(List.of(), listing)
+                .onSuccess(result::complete)
+                .onFailure(result::completeExceptionally));
+    return Future.fromCompletionStage(result, context.owner().getOrCreateContext())
+        .map(values -> values.stream().map(value -> value.decodeEntry().orElseThrow()).toList());
   }
 
   Future<Outcome> applyMutation(Mutation mutation) {
-    if (estimateSize(mutation) > MUTATION_BYTE_LIMIT) { return Future.failedFuture(new StoreException(400, "MetadataTooLarge", "the key and attributes exceed " + MUTATION_BYTE_LIMIT + " bytes")); }
+    if (estimateSize(mutation) > MUTATION_BYTE_LIMIT) {
+      return Future.failedFuture(
+          new StoreException(
+              400,
+              "MetadataTooLarge",
+              "the key and attributes exceed " + MUTATION_BYTE_LIMIT + " bytes"));
+    }
     return writes.submitRequest(List.of(mutation)).map(outcomes -> outcomes.get(0));
   }
 
@@ -71,26 +112,45 @@ final class GroupClient {
     return opened.map(unused -> session.allocateBody(sizeBytes));
   }
 
-  void releaseBody(BodyId body) { session.releaseBody(body); }
+  void releaseBody(BodyId body) {
+    session.releaseBody(body);
+  }
 
-  private Future<List<StoredValue>> sendRead(List<String> keys, ReadRequest.@Nullable Listing listing) {
+  private Future<List<StoredValue>> sendRead(
+      List<String> keys, ReadRequest.@Nullable Listing listing) {
     Long term = localGroup == null ? null : localGroup.findTerm();
-    return leader.callLeader(Operation.READ_KEYS, new ReadRequest(nodeIndex, term, keys, listing), ReadRequest.Response.class).map(ReadRequest.Response::values);
+    return leader
+        .callLeader(
+            Operation.READ_KEYS,
+            new ReadRequest(nodeIndex, term, keys, listing),
+            ReadRequest.Response.class)
+        .map(ReadRequest.Response::values);
   }
 
   private Future<List<List<Outcome>>> sendWrites(List<List<Mutation>> requests) {
-    return session.commitMutations(requests.stream().flatMap(List::stream).toList()).map(outcomes -> {
-      Iterator<Outcome> iterator = outcomes.iterator();
-      return requests.stream().map(request -> request.stream().map(mutation -> iterator.next()).toList()).toList();
-    });
+    return session
+        .commitMutations(requests.stream().flatMap(List::stream).toList())
+        .map(
+            outcomes -> {
+              Iterator<Outcome> iterator = outcomes.iterator();
+              return requests.stream()
+                  .map(request -> request.stream().map(mutation -> iterator.next()).toList())
+                  .toList();
+            });
   }
 
   /** Returns an upper bound of the encoded size; a char takes at most 3 bytes. */
   private static int estimateSize(Mutation mutation) {
-    int charCount = 2 * mutation.key().length() + Objects.requireNonNullElse(mutation.condition().requiredEtag(), "").length();
+    int charCount =
+        2 * mutation.key().length()
+            + Objects.requireNonNullElse(mutation.condition().requiredEtag(), "").length();
     Entry entry = mutation.entry();
-    if (entry == null) { return FIELD_OVERHEAD_BYTES + 3 * charCount; }
-    for (Map.Entry<String, String> attribute : entry.attributes().entrySet()) { charCount += attribute.getKey().length() + attribute.getValue().length() + 4; }
+    if (entry == null) {
+      return FIELD_OVERHEAD_BYTES + 3 * charCount;
+    }
+    for (Map.Entry<String, String> attribute : entry.attributes().entrySet()) {
+      charCount += attribute.getKey().length() + attribute.getValue().length() + 4;
+    }
     return FIELD_OVERHEAD_BYTES + 3 * (charCount + entry.etag().length()) + entry.locator().length;
   }
 }

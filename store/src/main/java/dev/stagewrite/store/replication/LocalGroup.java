@@ -1,32 +1,33 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
+import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyFiles;
-import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.body.BodyMaintenance;
 import dev.stagewrite.store.body.BodyRange;
-import dev.stagewrite.store.peer.Codec;
-import java.util.concurrent.CompletableFuture;
-import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.peer.Codec;
+import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.HedgedCaller;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.store.peer.Operation;
-import java.util.OptionalLong;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.raft.RaftMember;
 import dev.stagewrite.store.raft.Replica;
 import dev.stagewrite.store.raft.ReplicaEnvironment;
-import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.WriteBatch;
-import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A group of which this node is a member. Serves the calls of this node and of its peers. */
 final class LocalGroup implements AutoCloseable {
   private static final long CONFIRMATION_HEDGE_DELAY_MILLIS = 20;
@@ -39,71 +40,146 @@ final class LocalGroup implements AutoCloseable {
   private final Replica replica;
   private final @Nullable HedgedCaller followerCaller;
 
-  LocalGroup(ReplicaEnvironment replicaEnvironment, BodyEnvironment environment, int groupIndex, Context context, PeerClient client) throws IOException {
-    this.environment = environment; this.groupIndex = groupIndex; this.client = client;
+  LocalGroup(
+      ReplicaEnvironment replicaEnvironment,
+      BodyEnvironment environment,
+      int groupIndex,
+      Context context,
+      PeerClient client)
+      throws IOException {
+    this.environment = environment;
+    this.groupIndex = groupIndex;
+    this.client = client;
     BodyFiles files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
     bodies = new GroupBodies(environment, groupIndex, files);
-    maintenance = new BodyMaintenance(environment, context, replicaEnvironment.settings(), files, bodies);
+    maintenance =
+        new BodyMaintenance(environment, context, replicaEnvironment.settings(), files, bodies);
     replica = new Replica(replicaEnvironment, groupIndex, maintenance);
     List<Integer> followers = environment.topology().getOtherMembers(groupIndex);
-    followerCaller = followers.isEmpty() ? null : new HedgedCaller(environment.vertx(), followers, CONFIRMATION_HEDGE_DELAY_MILLIS);
+    followerCaller =
+        followers.isEmpty()
+            ? null
+            : new HedgedCaller(environment.vertx(), followers, CONFIRMATION_HEDGE_DELAY_MILLIS);
   }
 
   void startGroup() {
     replica.startReplica();
-    maintenance.startMaintenance(() -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState));
+    maintenance.startMaintenance(
+        () -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState));
   }
 
   Future<Void> serveRequest(Operation operation, String argument, HttpServerRequest request) {
     return switch (operation) {
-      case WRITE_BODY -> bodies.receiveFile(BodyId.parseName(argument).orElseThrow(), request).compose(unused -> request.response().end());
-      case READ_BODY -> request.body().compose(content -> bodies.sendLocalRange(Codec.decodeBuffer(content, BodyRange.class), request.response()));
-      default -> request.body().compose(content -> serveCall(operation, content)).compose(request.response()::end);
+      case WRITE_BODY ->
+          bodies
+              .receiveFile(BodyId.parseName(argument).orElseThrow(), request)
+              .compose(unused -> request.response().end());
+      case READ_BODY ->
+          request
+              .body()
+              .compose(
+                  content ->
+                      bodies.sendLocalRange(
+                          Codec.decodeBuffer(content, BodyRange.class), request.response()));
+      default ->
+          request
+              .body()
+              .compose(content -> serveCall(operation, content))
+              .compose(request.response()::end);
     };
   }
 
-  /** Serves an operation whose request and response fit in memory. Completes on the calling context, or throws. */
+  /**
+   * Serves an operation whose request and response fit in memory. Completes on the calling context,
+   * or throws.
+   */
   Future<Buffer> serveCall(Operation operation, Buffer content) {
     Context context = Vertx.currentContext();
     return switch (operation) {
-      case GET_TERM -> Future.succeededFuture(Buffer.buffer(Long.BYTES).appendLong(replica.requireMember().requireFenced()));
-      case GET_STATUS -> context.executeBlocking(replica.requireMember()::encodeStatus, false).map(Buffer::buffer);
+      case GET_TERM ->
+          Future.succeededFuture(
+              Buffer.buffer(Long.BYTES).appendLong(replica.requireMember().requireFenced()));
+      case GET_STATUS ->
+          context.executeBlocking(replica.requireMember()::encodeStatus, false).map(Buffer::buffer);
       case READ_KEYS -> readKeys(Codec.decodeBuffer(content, ReadRequest.class));
-      case WRITE_KEYS -> Future.fromCompletionStage(writeKeys(content.getBytes()), context).map(Buffer::buffer);
-      default -> Future.fromCompletionStage(replica.requireMember().receiveMessage(operation, content.getBytes()), context).map(Buffer::buffer);
+      case WRITE_KEYS ->
+          Future.fromCompletionStage(writeKeys(content.getBytes()), context).map(Buffer::buffer);
+      default ->
+          Future.fromCompletionStage(
+                  replica.requireMember().receiveMessage(operation, content.getBytes()), context)
+              .map(Buffer::buffer);
     };
   }
 
   private CompletableFuture<byte[]> writeKeys(byte[] content) {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
-    try { environment.directory().requireSpace(content.length); } catch (StoreException e) {
+    try {
+      environment.directory().requireSpace(content.length);
+    } catch (StoreException e) {
       // Deletes may use the reserve.
-      if (Codec.decodeBytes(content, WriteBatch.class).mutations().stream().anyMatch(mutation -> mutation.entry() != null)) { throw e; }
+      if (Codec.decodeBytes(content, WriteBatch.class).mutations().stream()
+          .anyMatch(mutation -> mutation.entry() != null)) {
+        throw e;
+      }
     }
     return member.commitBatch(content);
   }
 
   /**
-   * Reads linearizably, without a clock. If a second member had no later term after the read began, no later leader had committed anything by then, and this leader has applied every acknowledged write. The read index of Ratis is not used: it skips this check while the commit index is unchanged.
+   * Reads linearizably, without a clock. If a second member had no later term after the read began,
+   * no later leader had committed anything by then, and this leader has applied every acknowledged
+   * write. The read index of Ratis is not used: it skips this check while the commit index is
+   * unchanged.
    */
   private Future<Buffer> readKeys(ReadRequest request) {
     RaftMember member = replica.requireMember();
     long term = member.requireLeaderTerm();
     ReadRequest.Listing listing = request.listing();
-    return confirmTerm(request, term).compose(unused -> listing == null ? Future.succeededFuture(member.getState().readValues(request.keys()))
-        : environment.readExecutor().executeBlocking(() -> member.getState().listValues(listing.prefix(), listing.startAfter(), listing.limit()), false)).map(values -> {
-          // As a follower, this replica could expose a write that the new leader has yet to apply.
-          if (member.requireLeaderTerm() != term) { throw Failures.createUnavailable("term " + term + " has ended"); }
-          return Codec.encodeBuffer(new ReadRequest.Response(values));
-        });
+    return confirmTerm(request, term)
+        .compose(
+            unused ->
+                listing == null
+                    ? Future.succeededFuture(member.getState().readValues(request.keys()))
+                    : environment
+                        .readExecutor()
+                        .executeBlocking(
+                            () ->
+                                member
+                                    .getState()
+                                    .listValues(
+                                        listing.prefix(), listing.startAfter(), listing.limit()),
+                            false))
+        .map(
+            values -> {
+              // As a follower, this replica could expose a write that the new leader has yet to
+              // apply.
+              if (member.requireLeaderTerm() != term) {
+                throw Failures.createUnavailable("term " + term + " has ended");
+              }
+              return Codec.encodeBuffer(new ReadRequest.Response(values));
+            });
   }
 
   private Future<Void> confirmTerm(ReadRequest request, long term) {
     Long senderTerm = request.senderTerm();
-    if (followerCaller == null || (request.senderIndex() != environment.topology().nodeIndex() && senderTerm != null && senderTerm <= term)) { return Future.succeededFuture(); }
-    return followerCaller.callOnce(CONFIRMATION_TIMEOUT_MILLIS, follower -> client.callPeer(follower, Operation.GET_TERM, groupIndex, Buffer.buffer())
-        .compose(response -> response.getLong(0) <= term ? Future.succeededFuture() : Future.failedFuture(Failures.createUnavailable("term " + term + " has ended"))));
+    if (followerCaller == null
+        || (request.senderIndex() != environment.topology().nodeIndex()
+            && senderTerm != null
+            && senderTerm <= term)) {
+      return Future.succeededFuture();
+    }
+    return followerCaller.callOnce(
+        CONFIRMATION_TIMEOUT_MILLIS,
+        follower ->
+            client
+                .callPeer(follower, Operation.GET_TERM, groupIndex, Buffer.buffer())
+                .compose(
+                    response ->
+                        response.getLong(0) <= term
+                            ? Future.succeededFuture()
+                            : Future.failedFuture(
+                                Failures.createUnavailable("term " + term + " has ended"))));
   }
 
   /** Returns this replica's term, or null while it cannot vouch for it. */
@@ -112,13 +188,26 @@ final class LocalGroup implements AutoCloseable {
     return term.isPresent() ? term.getAsLong() : null;
   }
 
-  GroupBodies getBodies() { return bodies; }
+  GroupBodies getBodies() {
+    return bodies;
+  }
 
-  GroupHealth getHealth() { return replica.getHealth(); }
+  GroupHealth getHealth() {
+    return replica.getHealth();
+  }
 
-  boolean isReady() { return replica.findMember().filter(RaftMember::isCaughtUp).isPresent() && maintenance.isInitialRepairDone(); }
+  boolean isReady() {
+    return replica.findMember().filter(RaftMember::isCaughtUp).isPresent()
+        && maintenance.isInitialRepairDone();
+  }
 
-  long countMissingBodies() { return maintenance.countMissingBodies(); }
+  long countMissingBodies() {
+    return maintenance.countMissingBodies();
+  }
 
-  @Override public void close() { maintenance.close(); replica.close(); }
+  @Override
+  public void close() {
+    maintenance.close();
+    replica.close();
+  }
 }

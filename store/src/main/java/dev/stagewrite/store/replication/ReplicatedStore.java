@@ -1,36 +1,24 @@
 package dev.stagewrite.store.replication;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.stagewrite.store.body.BodyEnvironment;
-import dev.stagewrite.store.state.BodyId;
-import dev.stagewrite.store.body.BodyRange;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.stagewrite.store.disk.DataDirectory;
-import dev.stagewrite.store.state.Database;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.body.GroupBodies;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.store.backend.KeyValueStore;
-import java.util.List;
-import java.util.Map;
-import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.body.BodyEnvironment;
+import dev.stagewrite.store.body.BodyRange;
+import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.disk.DataDirectory;
+import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.Operation;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
 import dev.stagewrite.store.peer.PeerServer;
-import dev.stagewrite.store.raft.ReplicaEnvironment;
-import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.Topology;
-import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
+import dev.stagewrite.store.raft.ReplicaEnvironment;
+import dev.stagewrite.store.state.BodyId;
+import dev.stagewrite.store.state.Database;
+import dev.stagewrite.store.state.Mutation;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
@@ -39,12 +27,30 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.streams.WriteStream;
-/** One node of a store whose keys are hashed over Raft groups. A store of one node has one group with one replica. */
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One node of a store whose keys are hashed over Raft groups. A store of one node has one group
+ * with one replica.
+ */
 public final class ReplicatedStore implements KeyValueStore {
   private static final int READ_THREAD_COUNT = 16;
   private static final int WRITE_THREAD_COUNT = 48;
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 4;
-  private static final Comparator<Entry> KEY_ORDER = Comparator.comparing(entry -> entry.key().getBytes(UTF_8), Arrays::compareUnsigned);
+  private static final Comparator<Entry> KEY_ORDER =
+      Comparator.comparing(entry -> entry.key().getBytes(UTF_8), Arrays::compareUnsigned);
   private final Topology topology;
   private final DataDirectory directory;
   private final Vertx vertx;
@@ -55,30 +61,65 @@ public final class ReplicatedStore implements KeyValueStore {
   private final List<Context> contexts = new ArrayList<>();
 
   /**
-   * Opens {@code root} and binds the peer ports on {@code host}. Recovery continues in the background; see {@link #getHealth}.
+   * Opens {@code root} and binds the peer ports on {@code host}. Recovery continues in the
+   * background; see {@link #getHealth}.
    */
-  public ReplicatedStore(Vertx vertx, Path root, String host, Topology topology, PeerSecurity security, StorageSettings settings) throws IOException {
-    this.vertx = vertx; this.topology = topology;
+  public ReplicatedStore(
+      Vertx vertx,
+      Path root,
+      String host,
+      Topology topology,
+      PeerSecurity security,
+      StorageSettings settings)
+      throws IOException {
+    this.vertx = vertx;
+    this.topology = topology;
     try {
       directory = new DataDirectory(root, topology, settings.reservedBytes());
-    } catch (IOException | RuntimeException e) { raftVertx.close(); throw e; }
+    } catch (IOException | RuntimeException e) {
+      raftVertx.close();
+      throw e;
+    }
     boolean started = false;
     try {
-      startGroups(new PeerServer(topology, security, host, this::handleRequest), security, settings);
+      startGroups(
+          new PeerServer(topology, security, host, this::handleRequest), security, settings);
       started = true;
     } finally {
-      if (!started) { close(); }
+      if (!started) {
+        close();
+      }
     }
   }
 
-  private void startGroups(PeerServer server, PeerSecurity security, StorageSettings settings) throws IOException {
+  private void startGroups(PeerServer server, PeerSecurity security, StorageSettings settings)
+      throws IOException {
     Database.loadLibrary(directory.getRoot());
-    for (int index = 0; index < Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()); index++) { contexts.add(deployServer(vertx, server, PeerPort.DATA)); }
-    ReplicaEnvironment replicaEnvironment = new ReplicaEnvironment(topology, directory, settings, deployServer(raftVertx, server, PeerPort.RAFT), new PeerClient(raftVertx, topology, security, PeerPort.RAFT));
-    BodyEnvironment bodyEnvironment = new BodyEnvironment(vertx, topology, directory, new PeerClient(vertx, topology, security, PeerPort.DATA),
-        vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT), vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT));
+    for (int index = 0;
+        index < Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
+        index++) {
+      contexts.add(deployServer(vertx, server, PeerPort.DATA));
+    }
+    ReplicaEnvironment replicaEnvironment =
+        new ReplicaEnvironment(
+            topology,
+            directory,
+            settings,
+            deployServer(raftVertx, server, PeerPort.RAFT),
+            new PeerClient(raftVertx, topology, security, PeerPort.RAFT));
+    BodyEnvironment bodyEnvironment =
+        new BodyEnvironment(
+            vertx,
+            topology,
+            directory,
+            new PeerClient(vertx, topology, security, PeerPort.DATA),
+            vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
+            vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT));
     // A client for each event loop keeps its connections on that event loop.
-    List<PeerClient> clients = contexts.stream().map(context -> new PeerClient(vertx, topology, security, PeerPort.DATA)).toList();
+    List<PeerClient> clients =
+        contexts.stream()
+            .map(context -> new PeerClient(vertx, topology, security, PeerPort.DATA))
+            .toList();
     for (int groupIndex = 0; groupIndex < topology.getNodeCount(); groupIndex++) {
       Context context = contexts.get(groupIndex % contexts.size());
       PeerClient client = clients.get(groupIndex % contexts.size());
@@ -89,7 +130,8 @@ public final class ReplicatedStore implements KeyValueStore {
         local.startGroup();
       }
       groupClients.add(new GroupClient(context, topology, groupIndex, client, local));
-      groupBodies.add(local == null ? new GroupBodies(bodyEnvironment, groupIndex, null) : local.getBodies());
+      groupBodies.add(
+          local == null ? new GroupBodies(bodyEnvironment, groupIndex, null) : local.getBodies());
     }
     groupClients.forEach(GroupClient::startProbing);
   }
@@ -97,50 +139,105 @@ public final class ReplicatedStore implements KeyValueStore {
   /** Serves {@code port} on a new event-loop context, and returns the context. */
   private static Context deployServer(Vertx vertx, PeerServer server, PeerPort port) {
     CompletableFuture<Context> deployed = new CompletableFuture<>();
-    Deployable deployable = context -> { deployed.complete(context); return server.bindPort(vertx, port); };
+    Deployable deployable =
+        context -> {
+          deployed.complete(context);
+          return server.bindPort(vertx, port);
+        };
     vertx.deployVerticle(deployable).await();
     return deployed.join();
   }
 
-  private Future<Void> handleRequest(Operation operation, int groupIndex, String argument, HttpServerRequest request) {
+  private Future<Void> handleRequest(
+      Operation operation, int groupIndex, String argument, HttpServerRequest request) {
     LocalGroup group = localGroups.get(groupIndex);
-    return group == null ? Future.failedFuture(Failures.createUnavailable("node " + topology.nodeIndex() + " has not opened group " + groupIndex)) : group.serveRequest(operation, argument, request);
+    return group == null
+        ? Future.failedFuture(
+            Failures.createUnavailable(
+                "node " + topology.nodeIndex() + " has not opened group " + groupIndex))
+        : group.serveRequest(operation, argument, request);
   }
 
-  @Override public Health getHealth() {
+  @Override
+  public Health getHealth() {
     Collection<LocalGroup> groups = new TreeMap<>(localGroups).values();
-    return new Health(groups.stream().allMatch(LocalGroup::isReady) && groupClients.stream().allMatch(GroupClient::isAvailable), topology.nodeIndex(),
-        groups.stream().map(LocalGroup::getHealth).toList(), groups.stream().mapToLong(LocalGroup::countMissingBodies).sum());
+    return new Health(
+        groups.stream().allMatch(LocalGroup::isReady)
+            && groupClients.stream().allMatch(GroupClient::isAvailable),
+        topology.nodeIndex(),
+        groups.stream().map(LocalGroup::getHealth).toList(),
+        groups.stream().mapToLong(LocalGroup::countMissingBodies).sum());
   }
 
-  @Override public Future<Optional<Entry>> getEntry(String key) { return getGroupClient(key).getEntry(key); }
-
-  @Override public ValueWriter startWrite(String key, long sizeBytes) {
-    return sizeBytes <= BodyId.INLINE_LIMIT_BYTES ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes) : new BodyValueWriter(getGroupClient(key), getGroupBodies(key), key, sizeBytes);
+  @Override
+  public Future<Optional<Entry>> getEntry(String key) {
+    return getGroupClient(key).getEntry(key);
   }
 
-  @Override public Future<Void> deleteKeys(List<String> keys) {
-    return Future.all(keys.stream().map(key -> getGroupClient(key).applyMutation(new Mutation(key, null, Condition.NONE))).toList()).mapEmpty();
+  @Override
+  public ValueWriter startWrite(String key, long sizeBytes) {
+    return sizeBytes <= BodyId.INLINE_LIMIT_BYTES
+        ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes)
+        : new BodyValueWriter(getGroupClient(key), getGroupBodies(key), key, sizeBytes);
   }
 
-  @Override public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
-    List<Future<List<Entry>>> pages = groupClients.stream().map(group -> group.listEntries(new ReadRequest.Listing(prefix, startAfter, limit))).toList();
-    return Future.all(pages).map(unused -> pages.stream().flatMap(page -> page.result().stream()).sorted(KEY_ORDER).limit(limit).toList());
+  @Override
+  public Future<Void> deleteKeys(List<String> keys) {
+    return Future.all(
+            keys.stream()
+                .map(
+                    key ->
+                        getGroupClient(key).applyMutation(new Mutation(key, null, Condition.NONE)))
+                .toList())
+        .mapEmpty();
   }
 
-  @Override public Future<Void> sendValue(Entry entry, long offset, long length, WriteStream<Buffer> output) {
-    return BodyId.findBody(entry).map(body -> getGroupBodies(entry.key()).sendRange(new BodyRange(body, offset, length), output))
-        .orElseGet(() -> output.end(Buffer.buffer((int) length).appendBytes(entry.locator(), (int) offset, (int) length)));
+  @Override
+  public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+    List<Future<List<Entry>>> pages =
+        groupClients.stream()
+            .map(group -> group.listEntries(new ReadRequest.Listing(prefix, startAfter, limit)))
+            .toList();
+    return Future.all(pages)
+        .map(
+            unused ->
+                pages.stream()
+                    .flatMap(page -> page.result().stream())
+                    .sorted(KEY_ORDER)
+                    .limit(limit)
+                    .toList());
   }
 
-  private GroupClient getGroupClient(String key) { return groupClients.get(topology.getGroupIndex(key)); }
+  @Override
+  public Future<Void> sendValue(Entry entry, long offset, long length, WriteStream<Buffer> output) {
+    return BodyId.findBody(entry)
+        .map(
+            body ->
+                getGroupBodies(entry.key()).sendRange(new BodyRange(body, offset, length), output))
+        .orElseGet(
+            () ->
+                output.end(
+                    Buffer.buffer((int) length)
+                        .appendBytes(entry.locator(), (int) offset, (int) length)));
+  }
 
-  private GroupBodies getGroupBodies(String key) { return groupBodies.get(topology.getGroupIndex(key)); }
+  private GroupClient getGroupClient(String key) {
+    return groupClients.get(topology.getGroupIndex(key));
+  }
 
-  @Override public void close() {
+  private GroupBodies getGroupBodies(String key) {
+    return groupBodies.get(topology.getGroupIndex(key));
+  }
+
+  @Override
+  public void close() {
     localGroups.values().forEach(LocalGroup::close);
     contexts.forEach(context -> vertx.undeploy(context.deploymentID()));
     raftVertx.close().await();
-    try { directory.close(); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      directory.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

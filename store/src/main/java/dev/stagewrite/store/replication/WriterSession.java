@@ -1,18 +1,22 @@
 package dev.stagewrite.store.replication;
 
-import dev.stagewrite.store.state.BodyId;
-import dev.stagewrite.store.peer.Failures;
-import java.util.List;
-import dev.stagewrite.store.state.Mutation;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.store.peer.Operation;
-import java.security.SecureRandom;
-import dev.stagewrite.store.state.Session;
-import java.util.TreeSet;
-import dev.stagewrite.store.state.WriteBatch;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.state.BodyId;
+import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.state.Session;
+import dev.stagewrite.store.state.WriteBatch;
 import io.vertx.core.Future;
-/** This node's session with one group. It numbers batches, so that each is applied at most once, and bodies, so that replicas can tell an abandoned body from one whose commit is still to come. */
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's session with one group. It numbers batches, so that each is applied at most once, and
+ * bodies, so that replicas can tell an abandoned body from one whose commit is still to come.
+ */
 final class WriterSession {
   private static final SecureRandom NONCES = new SecureRandom();
   private final int nodeIndex;
@@ -23,34 +27,53 @@ final class WriterSession {
   private long sequence;
   private volatile @Nullable Session acknowledged;
 
-  WriterSession(int nodeIndex, LeaderCaller leader) { this.nodeIndex = nodeIndex; this.leader = leader; }
+  WriterSession(int nodeIndex, LeaderCaller leader) {
+    this.nodeIndex = nodeIndex;
+    this.leader = leader;
+  }
 
-  /** Commits mutations, after opening the session if necessary. Called on the group's context, one batch at a time. */
+  /**
+   * Commits mutations, after opening the session if necessary. Called on the group's context, one
+   * batch at a time.
+   */
   Future<List<Outcome>> commitMutations(List<Mutation> mutations) {
     Session session = acknowledged;
     if (session == null) {
-      return sendBatch(new WriteBatch(nodeIndex, nonce, 0, 0, 0, List.of())).compose(unused -> commitMutations(mutations));
+      return sendBatch(new WriteBatch(nodeIndex, nonce, 0, 0, 0, List.of()))
+          .compose(unused -> commitMutations(mutations));
     }
-    if (mutations.stream().flatMap(mutation -> BodyId.findBody(mutation.entry()).stream()).anyMatch(body -> body.epoch() != session.epoch())) {
-      return Future.failedFuture(Failures.createUnavailable("the session of node " + nodeIndex + " was replaced during an upload"));
+    if (mutations.stream()
+        .flatMap(mutation -> BodyId.findBody(mutation.entry()).stream())
+        .anyMatch(body -> body.epoch() != session.epoch())) {
+      return Future.failedFuture(
+          Failures.createUnavailable(
+              "the session of node " + nodeIndex + " was replaced during an upload"));
     }
-    return sendBatch(new WriteBatch(nodeIndex, nonce, session.epoch(), ++sequence, getBodyWatermark(), mutations));
+    return sendBatch(
+        new WriteBatch(
+            nodeIndex, nonce, session.epoch(), ++sequence, getBodyWatermark(), mutations));
   }
 
   private Future<List<Outcome>> sendBatch(WriteBatch batch) {
-    return leader.callLeader(Operation.WRITE_KEYS, batch, Session.class).map(session -> {
-      if (session.nonce() != batch.nonce() || session.sequence() != batch.sequence()) {
-        // A delayed request of this node's previous process has replaced the session.
-        acknowledged = null;
-        nonce = NONCES.nextLong();
-        throw Failures.createUnavailable("the session of node " + nodeIndex + " was replaced");
-      }
-      acknowledged = session;
-      return session.outcomes();
-    });
+    return leader
+        .callLeader(Operation.WRITE_KEYS, batch, Session.class)
+        .map(
+            session -> {
+              if (session.nonce() != batch.nonce() || session.sequence() != batch.sequence()) {
+                // A delayed request of this node's previous process has replaced the session.
+                acknowledged = null;
+                nonce = NONCES.nextLong();
+                throw Failures.createUnavailable(
+                    "the session of node " + nodeIndex + " was replaced");
+              }
+              acknowledged = session;
+              return session.outcomes();
+            });
   }
 
-  boolean isOpen() { return acknowledged != null; }
+  boolean isOpen() {
+    return acknowledged != null;
+  }
 
   /** Returns whether the group has yet to learn of this session or of its current watermark. */
   boolean needsUpdate() {
@@ -61,13 +84,19 @@ final class WriterSession {
   /** Returns a new id, which replicas protect until {@link #releaseBody}. */
   synchronized BodyId allocateBody(long sizeBytes) {
     Session session = acknowledged;
-    if (session == null) { throw Failures.createUnavailable("node " + nodeIndex + " has no session with the group"); }
+    if (session == null) {
+      throw Failures.createUnavailable("node " + nodeIndex + " has no session with the group");
+    }
     openBodyNumbers.add(nextBodyNumber);
     return new BodyId(nodeIndex, session.epoch(), nextBodyNumber++, sizeBytes);
   }
 
   /** Declares that no further batch will reference {@code body}. */
-  synchronized void releaseBody(BodyId body) { openBodyNumbers.remove(body.number()); }
+  synchronized void releaseBody(BodyId body) {
+    openBodyNumbers.remove(body.number());
+  }
 
-  private synchronized long getBodyWatermark() { return openBodyNumbers.isEmpty() ? nextBodyNumber : openBodyNumbers.first(); }
+  private synchronized long getBodyWatermark() {
+    return openBodyNumbers.isEmpty() ? nextBodyNumber : openBodyNumbers.first();
+  }
 }

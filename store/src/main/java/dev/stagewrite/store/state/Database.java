@@ -1,14 +1,14 @@
 package dev.stagewrite.store.state;
 
-import java.util.function.Consumer;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.Failures;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
@@ -18,38 +18,61 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-/** A RocksDB instance that may be closed while other threads use it. It is a disposable copy: every start rebuilds it from a snapshot and the Raft log. */
+
+/**
+ * A RocksDB instance that may be closed while other threads use it. It is a disposable copy: every
+ * start rebuilds it from a snapshot and the Raft log.
+ */
 public final class Database implements AutoCloseable {
   // A snapshot flushes the write buffer while applies wait, so the buffer is small.
   private static final long WRITE_BUFFER_BYTES = 16L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /** Work on the open database. */
-  interface Action<T> { T run(RocksDB database) throws RocksDBException; }
+  interface Action<T> {
+    T run(RocksDB database) throws RocksDBException;
+  }
 
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final Options options = new Options().setCreateIfMissing(true).setWriteBufferSize(WRITE_BUFFER_BYTES).setMaxWriteBufferNumber(4).setCompressionType(CompressionType.LZ4_COMPRESSION)
-      .setAvoidFlushDuringShutdown(true).setAllowFAllocate(false).setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
+  private final Options options =
+      new Options()
+          .setCreateIfMissing(true)
+          .setWriteBufferSize(WRITE_BUFFER_BYTES)
+          .setMaxWriteBufferNumber(4)
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setAvoidFlushDuringShutdown(true)
+          .setAllowFAllocate(false)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
   private final Consumer<Throwable> failureHandler;
   private final RocksDB database;
   private boolean closed;
 
-  /** Loads RocksDB from a copy in {@code directory}; a temporary file would be leaked by every crash. */
+  /**
+   * Loads RocksDB from a copy in {@code directory}; a temporary file would be leaked by every
+   * crash.
+   */
   public static void loadLibrary(Path directory) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
     RocksDB.loadLibrary();
   }
 
   /** Replaces {@code directory} with a copy of {@code checkpoint}, or with an empty database. */
-  public Database(Path directory, @Nullable Path checkpoint, Consumer<Throwable> failureHandler) throws IOException {
+  public Database(Path directory, @Nullable Path checkpoint, Consumer<Throwable> failureHandler)
+      throws IOException {
     this.failureHandler = failureHandler;
     try {
       DurableFiles.deleteTree(directory);
       Files.createDirectories(directory);
-      for (Path file : checkpoint == null ? List.<Path>of() : DurableFiles.listDirectory(checkpoint)) {
+      for (Path file :
+          checkpoint == null ? List.<Path>of() : DurableFiles.listDirectory(checkpoint)) {
         Path copy = directory.resolve(file.getFileName());
-        if (file.toString().endsWith(".sst")) { Files.createLink(copy, file); } else { Files.copy(file, copy); }
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
       }
       database = RocksDB.open(options.setCreateIfMissing(checkpoint == null), directory.toString());
     } catch (IOException | RocksDBException e) {
@@ -63,27 +86,48 @@ public final class Database implements AutoCloseable {
   <T> T runAction(Action<T> action) {
     lock.readLock().lock();
     try {
-      if (closed) { throw Failures.createUnavailable("the replica's database is closed"); }
+      if (closed) {
+        throw Failures.createUnavailable("the replica's database is closed");
+      }
       return action.run(database);
     } catch (RocksDBException e) {
       failureHandler.accept(e);
       throw Failures.convertFailure(e);
-    } finally { lock.readLock().unlock(); }
+    } finally {
+      lock.readLock().unlock();
+    }
   }
 
   /** Writes a durable copy, mostly of hard links, to a directory that does not exist yet. */
   public void writeCheckpoint(Path directory) {
-    runAction(open -> { try (Checkpoint checkpoint = Checkpoint.create(open)) { checkpoint.createCheckpoint(directory.toString()); } return true; });
+    runAction(
+        open -> {
+          try (Checkpoint checkpoint = Checkpoint.create(open)) {
+            checkpoint.createCheckpoint(directory.toString());
+          }
+          return true;
+        });
   }
 
   /** Reads every block and throws if a checksum is wrong. */
-  public void verifyChecksums() { runAction(open -> { open.verifyChecksum(); return true; }); }
+  public void verifyChecksums() {
+    runAction(
+        open -> {
+          open.verifyChecksum();
+          return true;
+        });
+  }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     lock.writeLock().lock();
     try {
       closed = true;
-      database.close(); options.close(); filter.close();
-    } finally { lock.writeLock().unlock(); }
+      database.close();
+      options.close();
+      filter.close();
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 }

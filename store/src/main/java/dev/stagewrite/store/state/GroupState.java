@@ -1,24 +1,29 @@
 package dev.stagewrite.store.state;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.stagewrite.store.peer.Codec;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.peer.Codec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
-/** Applies batches to a {@link Database} and queries it. The first character of a database key is the kind of its record. */
+
+/**
+ * Applies batches to a {@link Database} and queries it. The first character of a database key is
+ * the kind of its record.
+ */
 public record GroupState(Database database) {
   private static final String ENTRY = "e";
   private static final String INLINE_VALUE = "v";
@@ -27,41 +32,66 @@ public record GroupState(Database database) {
   private static final byte[] EMPTY = new byte[0];
   private static final WriteOptions WITHOUT_LOG = new WriteOptions().setDisableWAL(true);
 
-  /** Applies the log entry at {@code logIndex} atomically, and returns the sender's encoded {@link Session}. */
+  /**
+   * Applies the log entry at {@code logIndex} atomically, and returns the sender's encoded {@link
+   * Session}.
+   */
   public byte[] applyBatch(WriteBatch batch, long logIndex, BodyListener listener) {
-    return database.runAction(open -> {
-      Session session = readSession(open, batch.nodeIndex());
-      if (session != null && !isNew(batch, session)) { return Codec.encodeBytes(session); }
-      List<Runnable> notifications = new ArrayList<>();
-      List<Outcome> outcomes = new ArrayList<>();
-      Map<String, Optional<Entry>> written = new HashMap<>();
-      try (org.rocksdb.WriteBatch changes = new org.rocksdb.WriteBatch()) {
-        for (Mutation mutation : batch.mutations()) {
-          Optional<Entry> cached = written.get(mutation.key());
-          Entry previous = (cached != null ? cached : new StoredValue(open.get(encodeKey(ENTRY, mutation.key())), null).decodeEntry()).orElse(null);
-          Outcome outcome = mutation.condition().evaluate(previous == null ? null : previous.etag());
-          outcomes.add(outcome);
-          if (outcome == Outcome.WRITTEN) {
-            replaceEntry(changes, mutation, previous);
-            written.put(mutation.key(), Optional.ofNullable(mutation.entry()));
-            BodyId.findBody(mutation.entry()).ifPresent(body -> notifications.add(() -> listener.handleBodyAdded(body)));
+    return database.runAction(
+        open -> {
+          Session session = readSession(open, batch.nodeIndex());
+          if (session != null && !isNew(batch, session)) {
+            return Codec.encodeBytes(session);
           }
-          BodyId.findBody(outcome == Outcome.WRITTEN ? previous : mutation.entry()).ifPresent(body -> notifications.add(() -> listener.handleBodyRemoved(body)));
-        }
-        byte[] response = Codec.encodeBytes(new Session(batch.nonce(), batch.sequence() == 0 ? logIndex : batch.epoch(), batch.sequence(), batch.bodyWatermark(), outcomes));
-        changes.put(encodeKey(SESSION, Integer.toString(batch.nodeIndex())), response);
-        open.write(WITHOUT_LOG, changes);
-        notifications.forEach(Runnable::run);
-        return response;
-      }
-    });
+          List<Runnable> notifications = new ArrayList<>();
+          List<Outcome> outcomes = new ArrayList<>();
+          Map<String, Optional<Entry>> written = new HashMap<>();
+          try (org.rocksdb.WriteBatch changes = new org.rocksdb.WriteBatch()) {
+            for (Mutation mutation : batch.mutations()) {
+              Optional<Entry> cached = written.get(mutation.key());
+              Entry previous =
+                  (cached != null
+                          ? cached
+                          : new StoredValue(open.get(encodeKey(ENTRY, mutation.key())), null)
+                              .decodeEntry())
+                      .orElse(null);
+              Outcome outcome =
+                  mutation.condition().evaluate(previous == null ? null : previous.etag());
+              outcomes.add(outcome);
+              if (outcome == Outcome.WRITTEN) {
+                replaceEntry(changes, mutation, previous);
+                written.put(mutation.key(), Optional.ofNullable(mutation.entry()));
+                BodyId.findBody(mutation.entry())
+                    .ifPresent(body -> notifications.add(() -> listener.handleBodyAdded(body)));
+              }
+              BodyId.findBody(outcome == Outcome.WRITTEN ? previous : mutation.entry())
+                  .ifPresent(body -> notifications.add(() -> listener.handleBodyRemoved(body)));
+            }
+            byte[] response =
+                Codec.encodeBytes(
+                    new Session(
+                        batch.nonce(),
+                        batch.sequence() == 0 ? logIndex : batch.epoch(),
+                        batch.sequence(),
+                        batch.bodyWatermark(),
+                        outcomes));
+            changes.put(encodeKey(SESSION, Integer.toString(batch.nodeIndex())), response);
+            open.write(WITHOUT_LOG, changes);
+            notifications.forEach(Runnable::run);
+            return response;
+          }
+        });
   }
 
   private static boolean isNew(WriteBatch batch, Session session) {
-    return batch.sequence() == 0 ? batch.nonce() != session.nonce() : batch.epoch() == session.epoch() && batch.sequence() > session.sequence();
+    return batch.sequence() == 0
+        ? batch.nonce() != session.nonce()
+        : batch.epoch() == session.epoch() && batch.sequence() > session.sequence();
   }
 
-  private static void replaceEntry(org.rocksdb.WriteBatch changes, Mutation mutation, @Nullable Entry previous) throws RocksDBException {
+  private static void replaceEntry(
+      org.rocksdb.WriteBatch changes, Mutation mutation, @Nullable Entry previous)
+      throws RocksDBException {
     if (previous != null) {
       changes.delete(encodeKey(ENTRY, mutation.key()));
       changes.delete(getValueKey(previous));
@@ -69,62 +99,105 @@ public record GroupState(Database database) {
     Entry entry = mutation.entry();
     if (entry != null) {
       boolean inline = BodyId.findBody(entry).isEmpty();
-      changes.put(encodeKey(ENTRY, mutation.key()), Codec.encodeBytes(inline ? StoredValue.replaceLocator(entry, EMPTY) : entry));
+      changes.put(
+          encodeKey(ENTRY, mutation.key()),
+          Codec.encodeBytes(inline ? StoredValue.replaceLocator(entry, EMPTY) : entry));
       changes.put(getValueKey(entry), inline ? entry.locator() : EMPTY);
     }
   }
 
   private static byte[] getValueKey(Entry entry) {
-    return BodyId.findBody(entry).map(body -> encodeKey(BODY, body.toName())).orElseGet(() -> encodeKey(INLINE_VALUE, entry.key()));
+    return BodyId.findBody(entry)
+        .map(body -> encodeKey(BODY, body.toName()))
+        .orElseGet(() -> encodeKey(INLINE_VALUE, entry.key()));
   }
 
   /** Returns one value for each key, all from the same state. */
   public List<StoredValue> readValues(List<String> keys) {
-    if (keys.isEmpty()) { return List.of(); }
-    List<byte[]> recordKeys = keys.stream().flatMap(key -> Stream.of(encodeKey(ENTRY, key), encodeKey(INLINE_VALUE, key))).toList();
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    List<byte[]> recordKeys =
+        keys.stream()
+            .flatMap(key -> Stream.of(encodeKey(ENTRY, key), encodeKey(INLINE_VALUE, key)))
+            .toList();
     List<byte[]> records = database.runAction(open -> open.multiGetAsList(recordKeys));
-    return IntStream.range(0, keys.size()).mapToObj(index -> new StoredValue(records.get(2 * index), records.get(2 * index + 1))).toList();
+    return IntStream.range(0, keys.size())
+        .mapToObj(index -> new StoredValue(records.get(2 * index), records.get(2 * index + 1)))
+        .toList();
   }
 
-  /** Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, without inline values. */
+  /**
+   * Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, without
+   * inline values.
+   */
   public List<StoredValue> listValues(String prefix, String startAfter, int limit) {
-    return scanRecords(encodeKey(ENTRY, prefix), encodeKey(ENTRY, startAfter.isEmpty() ? "" : startAfter + "\0"), limit, iterator -> new StoredValue(iterator.value(), null));
+    return scanRecords(
+        encodeKey(ENTRY, prefix),
+        encodeKey(ENTRY, startAfter.isEmpty() ? "" : startAfter + "\0"),
+        limit,
+        iterator -> new StoredValue(iterator.value(), null));
   }
 
   /** Returns every referenced body. */
   public List<BodyId> listBodies() {
-    return scanRecords(encodeKey(BODY, ""), EMPTY, Integer.MAX_VALUE, iterator -> BodyId.parseName(new String(iterator.key(), UTF_8).substring(BODY.length())).orElseThrow());
+    return scanRecords(
+        encodeKey(BODY, ""),
+        EMPTY,
+        Integer.MAX_VALUE,
+        iterator ->
+            BodyId.parseName(new String(iterator.key(), UTF_8).substring(BODY.length()))
+                .orElseThrow());
   }
 
-  private <T> List<T> scanRecords(byte[] prefix, byte[] start, int limit, Function<RocksIterator, T> decoder) {
-    return database.runAction(open -> {
-      List<T> records = new ArrayList<>();
-      try (RocksIterator iterator = open.newIterator()) {
-        iterator.seek(Arrays.compareUnsigned(start, prefix) > 0 ? start : prefix);
-        for (; iterator.isValid() && records.size() < limit && hasPrefix(iterator.key(), prefix); iterator.next()) { records.add(decoder.apply(iterator)); }
-        iterator.status();
-      }
-      return records;
-    });
+  private <T> List<T> scanRecords(
+      byte[] prefix, byte[] start, int limit, Function<RocksIterator, T> decoder) {
+    return database.runAction(
+        open -> {
+          List<T> records = new ArrayList<>();
+          try (RocksIterator iterator = open.newIterator()) {
+            iterator.seek(Arrays.compareUnsigned(start, prefix) > 0 ? start : prefix);
+            for (;
+                iterator.isValid() && records.size() < limit && hasPrefix(iterator.key(), prefix);
+                iterator.next()) {
+              records.add(decoder.apply(iterator));
+            }
+            iterator.status();
+          }
+          return records;
+        });
   }
 
-  private static boolean hasPrefix(byte[] key, byte[] prefix) { return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length); }
+  private static boolean hasPrefix(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
 
-  public boolean isReferenced(BodyId body) { return database.runAction(open -> open.get(encodeKey(BODY, body.toName())) != null); }
+  public boolean isReferenced(BodyId body) {
+    return database.runAction(open -> open.get(encodeKey(BODY, body.toName())) != null);
+  }
 
-  /** Returns whether neither this state nor any later one references {@code body}. The answer is safe on a replica that lags. */
+  /**
+   * Returns whether neither this state nor any later one references {@code body}. The answer is
+   * safe on a replica that lags.
+   */
   public boolean isGarbage(BodyId body) {
     // The session is read first: a commit between the two reads is then seen by the second.
-    return database.runAction(open -> {
-      Session session = readSession(open, body.nodeIndex());
-      return session != null && !session.canCommit(body);
-    }) && !isReferenced(body);
+    return database.runAction(
+            open -> {
+              Session session = readSession(open, body.nodeIndex());
+              return session != null && !session.canCommit(body);
+            })
+        && !isReferenced(body);
   }
 
-  private static @Nullable Session readSession(RocksDB open, int nodeIndex) throws RocksDBException {
+  private static @Nullable Session readSession(RocksDB open, int nodeIndex)
+      throws RocksDBException {
     byte[] content = open.get(encodeKey(SESSION, Integer.toString(nodeIndex)));
     return content == null ? null : Codec.decodeBytes(content, Session.class);
   }
 
-  private static byte[] encodeKey(String kind, String name) { return (kind + name).getBytes(UTF_8); }
+  private static byte[] encodeKey(String kind, String name) {
+    return (kind + name).getBytes(UTF_8);
+  }
 }

@@ -1,104 +1,161 @@
 package dev.stagewrite.store.replication;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import dev.stagewrite.store.state.BodyId;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import dev.stagewrite.store.disk.StorageSettings;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.stagewrite.store.replication.TestCluster.assertFails;
 import static dev.stagewrite.store.replication.TestCluster.createValue;
 import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static dev.stagewrite.store.replication.TestCluster.writeValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
+import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class BodyMaintenanceTest {
   private static final byte[] VALUE = createValue(1, 5_000_000);
   @TempDir Path root;
   private TestCluster cluster;
 
-  @BeforeEach void createCluster() throws IOException { cluster = new TestCluster(root, 3); }
-  @AfterEach void stopCluster() throws IOException { cluster.close(); }
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new TestCluster(root, 3);
+  }
 
-  private void waitForFileCount(int count) { waitUntil("each node has " + count + " files", () -> IntStream.range(0, 3).allMatch(node -> cluster.listBodyFiles(node).size() == count)); }
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  private void waitForFileCount(int count) {
+    waitUntil(
+        "each node has " + count + " files",
+        () -> IntStream.range(0, 3).allMatch(node -> cluster.listBodyFiles(node).size() == count));
+  }
 
   private List<Path> putReplicatedValue() {
     cluster.putValue(0, "key", VALUE);
-    Supplier<List<Path>> listCopies = () -> IntStream.range(0, 3).mapToObj(cluster::listBodyFiles).flatMap(List::stream).filter(file -> file.getParent().endsWith("bodies")).toList();
+    Supplier<List<Path>> listCopies =
+        () ->
+            IntStream.range(0, 3)
+                .mapToObj(cluster::listBodyFiles)
+                .flatMap(List::stream)
+                .filter(file -> file.getParent().endsWith("bodies"))
+                .toList();
     waitUntil("three copies exist", () -> listCopies.get().size() == 3);
     return listCopies.get();
   }
 
   private static void corruptByte(Path file, int offset) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) { channel.write(ByteBuffer.wrap(new byte[] {(byte) ~VALUE[offset]}), offset); }
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) ~VALUE[offset]}), offset);
+    }
   }
 
   private static boolean isIntact(Path file) {
-    try { return Files.exists(file) && Arrays.equals(Arrays.copyOf(Files.readAllBytes(file), VALUE.length), VALUE); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      return Files.exists(file)
+          && Arrays.equals(Arrays.copyOf(Files.readAllBytes(file), VALUE.length), VALUE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  @Test void bypassesAndRepairsCorruptAndMissingCopies() throws IOException {
+  @Test
+  void bypassesAndRepairsCorruptAndMissingCopies() throws IOException {
     cluster.startAll();
     List<Path> copies = putReplicatedValue();
     corruptByte(copies.get(0), 4_999_999);
     Files.delete(copies.get(1));
     assertThat(cluster.getValue(0, "key")).isEqualTo(VALUE);
-    waitUntil("all copies are intact", () -> copies.stream().allMatch(BodyMaintenanceTest::isIntact));
+    waitUntil(
+        "all copies are intact", () -> copies.stream().allMatch(BodyMaintenanceTest::isIntact));
 
-    for (Path copy : copies) { corruptByte(copy, 7); }
-    assertThatThrownBy(() -> cluster.getValue(0, "key")).hasMessageContaining("no intact copy").hasMessageContaining("checksum mismatch");
+    for (Path copy : copies) {
+      corruptByte(copy, 7);
+    }
+    assertThatThrownBy(() -> cluster.getValue(0, "key"))
+        .hasMessageContaining("no intact copy")
+        .hasMessageContaining("checksum mismatch");
   }
 
-  @Test void scrubRepairsCopyThatNobodyReads() throws IOException {
+  @Test
+  void scrubRepairsCopyThatNobodyReads() throws IOException {
     StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings = new StorageSettings(base.snapshotIntervalBytes(), 2, base.deletionDelay(), base.scanInterval(), Duration.ofMillis(100), base.reservedBytes());
+    cluster.settings =
+        new StorageSettings(
+            base.snapshotIntervalBytes(),
+            2,
+            base.deletionDelay(),
+            base.scanInterval(),
+            Duration.ofMillis(100),
+            base.reservedBytes());
     cluster.startAll();
     Path copy = putReplicatedValue().get(2);
     corruptByte(copy, 3_000_000);
     waitUntil("the copy is intact", () -> isIntact(copy));
   }
 
-  @Test void reclaimsGarbageButNotUploadInProgress() throws IOException {
+  @Test
+  void reclaimsGarbageButNotUploadInProgress() throws IOException {
     cluster.startAll();
-    ValueWriter slow = cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", VALUE.length)));
+    ValueWriter slow =
+        cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", VALUE.length)));
     cluster.runCall(1, store -> slow.appendData(Buffer.buffer(VALUE)));
     cluster.putValue(1, "key", createValue(2, 100_000));
     cluster.putValue(1, "key", createValue(3, 100_000));
-    assertThat(cluster.<Outcome>runCall(1, store -> writeValue(store, "key", VALUE, new Condition(true, null)))).isEqualTo(Outcome.CONDITION_FAILED);
-    cluster.runCall(2, store -> {
-      ValueWriter discarded = store.startWrite("discarded", VALUE.length);
-      return discarded.appendData(Buffer.buffer(VALUE)).onSuccess(unused -> discarded.discardValue());
-    });
+    assertThat(
+            cluster.<Outcome>runCall(
+                1, store -> writeValue(store, "key", VALUE, new Condition(true, null))))
+        .isEqualTo(Outcome.CONDITION_FAILED);
+    cluster.runCall(
+        2,
+        store -> {
+          ValueWriter discarded = store.startWrite("discarded", VALUE.length);
+          return discarded
+              .appendData(Buffer.buffer(VALUE))
+              .onSuccess(unused -> discarded.discardValue());
+        });
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(1);
-    assertThat(cluster.<Outcome>runCall(1, store -> slow.commitValue("etag", Map.of(), Condition.NONE))).isEqualTo(Outcome.WRITTEN);
+    assertThat(
+            cluster.<Outcome>runCall(
+                1, store -> slow.commitValue("etag", Map.of(), Condition.NONE)))
+        .isEqualTo(Outcome.WRITTEN);
     assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
   }
 
-  @Test void reclaimsDurableBodyOnceItsWriterHasRestarted() throws IOException {
+  @Test
+  void reclaimsDurableBodyOnceItsWriterHasRestarted() throws IOException {
     cluster.startAll();
     Path committed = putReplicatedValue().get(1);
     BodyId body = BodyId.parseName(committed.getFileName().toString()).orElseThrow();
     // The state after a crash between the upload and the commit.
-    Path abandoned = Files.copy(committed, committed.resolveSibling(new BodyId(0, body.epoch(), body.number() + 1, body.sizeBytes()).toName()));
+    Path abandoned =
+        Files.copy(
+            committed,
+            committed.resolveSibling(
+                new BodyId(0, body.epoch(), body.number() + 1, body.sizeBytes()).toName()));
     cluster.stopNodes(0);
     assertThat(abandoned).exists();
     cluster.startAll();
@@ -106,15 +163,27 @@ class BodyMaintenanceTest {
     assertThat(cluster.getValue(1, "key")).isEqualTo(VALUE);
   }
 
-  @Test void fullDiskRefusesWritesButServesReadsAndDeletes() throws IOException {
+  @Test
+  void fullDiskRefusesWritesButServesReadsAndDeletes() throws IOException {
     cluster.startAll();
     cluster.putValue(0, "key", VALUE);
     cluster.stopNodes(0, 1, 2);
     StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings = new StorageSettings(base.snapshotIntervalBytes(), 2, base.deletionDelay(), base.scanInterval(), base.scrubInterval(), Long.MAX_VALUE);
+    cluster.settings =
+        new StorageSettings(
+            base.snapshotIntervalBytes(),
+            2,
+            base.deletionDelay(),
+            base.scanInterval(),
+            base.scrubInterval(),
+            Long.MAX_VALUE);
     cluster.startAll();
-    assertFails(507, cluster.startCall(0, store -> writeValue(store, "key", new byte[1], Condition.NONE)));
-    assertFails(507, cluster.startCall(1, store -> writeValue(store, "key", new byte[20_000_000], Condition.NONE)));
+    assertFails(
+        507, cluster.startCall(0, store -> writeValue(store, "key", new byte[1], Condition.NONE)));
+    assertFails(
+        507,
+        cluster.startCall(
+            1, store -> writeValue(store, "key", new byte[20_000_000], Condition.NONE)));
     assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(0);

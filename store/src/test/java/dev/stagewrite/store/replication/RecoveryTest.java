@@ -1,48 +1,61 @@
 package dev.stagewrite.store.replication;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import dev.stagewrite.store.disk.DurableFiles;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.stagewrite.store.disk.StorageSettings;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.stagewrite.store.replication.TestCluster.assertFails;
 import static dev.stagewrite.store.replication.TestCluster.createValue;
 import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static dev.stagewrite.store.replication.TestCluster.writeValue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.disk.DurableFiles;
+import dev.stagewrite.store.disk.StorageSettings;
 import io.vertx.core.Future;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class RecoveryTest {
   @TempDir Path root;
   private TestCluster cluster;
   private final Map<String, byte[]> expected = new HashMap<>();
 
-  @BeforeEach void createCluster() throws IOException {
+  @BeforeEach
+  void createCluster() throws IOException {
     cluster = new TestCluster(root, 3);
     StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings = new StorageSettings(256 * 1024, 2, base.deletionDelay(), base.scanInterval(), base.scrubInterval(), base.reservedBytes());
+    cluster.settings =
+        new StorageSettings(
+            256 * 1024,
+            2,
+            base.deletionDelay(),
+            base.scanInterval(),
+            base.scrubInterval(),
+            base.reservedBytes());
     cluster.startAll();
   }
 
-  @AfterEach void stopCluster() throws IOException { cluster.close(); }
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
 
   private void writeKeys(int node, String prefix, int sizeBytes) {
     for (String key : cluster.createKeys(prefix)) {
@@ -53,21 +66,36 @@ class RecoveryTest {
   }
 
   private void assertAllValues(int node) throws IOException {
-    for (Map.Entry<String, byte[]> entry : expected.entrySet()) { assertThat(cluster.getValue(node, entry.getKey())).as(entry.getKey()).isEqualTo(entry.getValue()); }
+    for (Map.Entry<String, byte[]> entry : expected.entrySet()) {
+      assertThat(cluster.getValue(node, entry.getKey()))
+          .as(entry.getKey())
+          .isEqualTo(entry.getValue());
+    }
   }
 
   /** Writes until every replica of {@code node} has deleted the first segment of its log. */
   private void writeUntilCompacted(int node) {
     AtomicInteger round = new AtomicInteger();
-    waitUntil("the logs are compacted", () -> {
-      writeKeys(node, "filler" + round.incrementAndGet() + "-", 20_000);
-      return IntStream.range(0, 3).allMatch(group -> Arrays.stream(getLogDirectory(node, group).toFile().list()).noneMatch(name -> name.matches("log_(inprogress_0|0-.*)")));
-    });
+    waitUntil(
+        "the logs are compacted",
+        () -> {
+          writeKeys(node, "filler" + round.incrementAndGet() + "-", 20_000);
+          return IntStream.range(0, 3)
+              .allMatch(
+                  group ->
+                      Arrays.stream(getLogDirectory(node, group).toFile().list())
+                          .noneMatch(name -> name.matches("log_(inprogress_0|0-.*)")));
+        });
   }
 
-  private Path getLogDirectory(int node, int group) { return cluster.getDirectory(node).resolve("groups/" + group + "/replica/log/" + new UUID(1, group) + "/current"); }
+  private Path getLogDirectory(int node, int group) {
+    return cluster
+        .getDirectory(node)
+        .resolve("groups/" + group + "/replica/log/" + new UUID(1, group) + "/current");
+  }
 
-  @Test void survivesWipingEachNodeInTurn() throws IOException {
+  @Test
+  void survivesWipingEachNodeInTurn() throws IOException {
     writeKeys(0, "large", 3_000_000);
     writeUntilCompacted(1);
     for (int node = 0; node < 3; node++) {
@@ -81,7 +109,8 @@ class RecoveryTest {
     assertAllValues(0);
   }
 
-  @Test void rolledBackNodeAndLaggingPeerRefuseUntilTheThirdNodeReturns() throws IOException {
+  @Test
+  void rolledBackNodeAndLaggingPeerRefuseUntilTheThirdNodeReturns() throws IOException {
     writeKeys(0, "key", 10);
     cluster.stopNodes(0);
     TestCluster.copyTree(cluster.getDirectory(0), root.resolve("backup"));
@@ -95,8 +124,12 @@ class RecoveryTest {
 
     List<Future<?>> requests = new ArrayList<>();
     for (int node : List.of(0, 2)) {
-      expected.keySet().forEach(key -> requests.add(cluster.startCall(node, store -> store.getEntry(key))));
-      requests.add(cluster.startCall(node, store -> writeValue(store, "refused", new byte[1], Condition.NONE)));
+      expected
+          .keySet()
+          .forEach(key -> requests.add(cluster.startCall(node, store -> store.getEntry(key))));
+      requests.add(
+          cluster.startCall(
+              node, store -> writeValue(store, "refused", new byte[1], Condition.NONE)));
     }
     requests.forEach(request -> assertFails(503, request));
     assertThat(cluster.getHealth(0).ready()).isFalse();
@@ -106,10 +139,12 @@ class RecoveryTest {
     assertAllValues(2);
   }
 
-  @Test void partitionedLeaderServesNoStaleValue() throws IOException {
+  @Test
+  void partitionedLeaderServesNoStaleValue() throws IOException {
     writeKeys(0, "key", 10);
     String key = cluster.createKeys("key").get(0);
-    int leader = IntStream.range(0, 3).filter(node -> cluster.isLeader(node, 0)).findFirst().orElseThrow();
+    int leader =
+        IntStream.range(0, 3).filter(node -> cluster.isLeader(node, 0)).findFirst().orElseThrow();
     assertAllValues(leader);
     cluster.isolateNode(leader);
     // Nothing has been written since the last read, so the commit index is unchanged.
@@ -120,22 +155,45 @@ class RecoveryTest {
     cluster.healNetwork();
     cluster.startAll();
     assertAllValues(leader);
-    waitUntil("the third copies exist", () -> cluster.listBodyFiles(leader).stream().filter(file -> file.getParent().endsWith("bodies")).count() == 3);
+    waitUntil(
+        "the third copies exist",
+        () ->
+            cluster.listBodyFiles(leader).stream()
+                    .filter(file -> file.getParent().endsWith("bodies"))
+                    .count()
+                == 3);
   }
 
-  @Test void appliesEachConditionalWriteOnceAcrossElections() throws Exception {
+  @Test
+  void appliesEachConditionalWriteOnceAcrossElections() throws Exception {
     AtomicBoolean running = new AtomicBoolean(true);
     AtomicInteger counter = new AtomicInteger();
     IntFunction<byte[]> encode = number -> Integer.toString(number).getBytes(UTF_8);
     List<String> keys = cluster.createKeys("counter");
     keys.forEach(key -> cluster.putValue(0, key, encode.apply(0)));
-    CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
-      for (; running.get(); counter.incrementAndGet()) {
-        Condition condition = new Condition(false, TestCluster.computeEtag(encode.apply(counter.get())));
-        List<Future<Outcome>> writes = keys.stream().map(key -> cluster.startCall(0, store -> writeValue(store, key, encode.apply(counter.get() + 1), condition))).toList();
-        assertThat(writes.stream().map(write -> write.await())).containsOnly(Outcome.WRITTEN);
-      }
-    });
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (; running.get(); counter.incrementAndGet()) {
+                Condition condition =
+                    new Condition(false, TestCluster.computeEtag(encode.apply(counter.get())));
+                List<Future<Outcome>> writes =
+                    keys.stream()
+                        .map(
+                            key ->
+                                cluster.startCall(
+                                    0,
+                                    store ->
+                                        writeValue(
+                                            store,
+                                            key,
+                                            encode.apply(counter.get() + 1),
+                                            condition)))
+                        .toList();
+                assertThat(writes.stream().map(write -> write.await()))
+                    .containsOnly(Outcome.WRITTEN);
+              }
+            });
     for (int node = 1; node < 3; node++) {
       cluster.isolateNode(node);
       int target = counter.get() + 20;
@@ -145,10 +203,13 @@ class RecoveryTest {
     }
     running.set(false);
     writer.get();
-    for (String key : keys) { assertThat(cluster.getValue(2, key)).isEqualTo(encode.apply(counter.get())); }
+    for (String key : keys) {
+      assertThat(cluster.getValue(2, key)).isEqualTo(encode.apply(counter.get()));
+    }
   }
 
-  @Test void replacesCorruptSnapshotAndLogAfterFullRestart() throws IOException {
+  @Test
+  void replacesCorruptSnapshotAndLogAfterFullRestart() throws IOException {
     writeUntilCompacted(0);
     writeKeys(0, "tail", 5000);
     cluster.stopNodes(0, 1, 2);
@@ -158,7 +219,16 @@ class RecoveryTest {
     cluster.startAll();
     writeKeys(0, "after", 10);
     assertAllValues(0);
-    waitUntil("all replicas are current", () -> IntStream.range(0, 3).mapToObj(cluster::getHealth).allMatch(health -> health.ready() && health.groups().stream().allMatch(group -> group.backlogEntryCount() == 0)));
+    waitUntil(
+        "all replicas are current",
+        () ->
+            IntStream.range(0, 3)
+                .mapToObj(cluster::getHealth)
+                .allMatch(
+                    health ->
+                        health.ready()
+                            && health.groups().stream()
+                                .allMatch(group -> group.backlogEntryCount() == 0)));
     cluster.stopNodes(1);
     writeKeys(0, "without-node-1", 10);
     assertAllValues(0);
@@ -166,7 +236,8 @@ class RecoveryTest {
 
   private static void corruptFiles(Path directory, String namePattern) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      List<Path> files = paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+      List<Path> files =
+          paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         byte[] content = Files.readAllBytes(file);

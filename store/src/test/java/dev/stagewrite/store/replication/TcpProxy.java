@@ -1,16 +1,19 @@
 package dev.stagewrite.store.replication;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import java.net.ServerSocket;
-import java.util.Set;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-/** Forwards a loopback port. While blocked it holds all bytes, like a partition or a paused process. */
+
+/**
+ * Forwards a loopback port. While blocked it holds all bytes, like a partition or a paused process.
+ */
 final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final int targetPort;
@@ -24,9 +27,16 @@ final class TcpProxy implements AutoCloseable {
     executor.submit(this::acceptConnections);
   }
 
-  synchronized void setBlocked(boolean value) { blocked = value; notifyAll(); }
+  synchronized void setBlocked(boolean value) {
+    blocked = value;
+    notifyAll();
+  }
 
-  private synchronized void waitWhileBlocked() throws InterruptedException { while (blocked) { wait(); } }
+  private synchronized void waitWhileBlocked() throws InterruptedException {
+    while (blocked) {
+      wait();
+    }
+  }
 
   private Void acceptConnections() throws IOException {
     while (true) {
@@ -36,7 +46,8 @@ final class TcpProxy implements AutoCloseable {
   }
 
   private Void forwardConnection(Socket client) throws IOException, InterruptedException {
-    try (client; Socket server = new Socket()) {
+    try (client;
+        Socket server = new Socket()) {
       sockets.addAll(List.of(client, server));
       waitWhileBlocked();
       server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
@@ -46,7 +57,8 @@ final class TcpProxy implements AutoCloseable {
   }
 
   private Void copyBytes(Socket source, Socket target) throws IOException, InterruptedException {
-    try (source; target) {
+    try (source;
+        target) {
       target.setTcpNoDelay(true);
       byte[] buffer = new byte[65536];
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
@@ -57,9 +69,12 @@ final class TcpProxy implements AutoCloseable {
     }
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     listener.close();
     executor.shutdownNow();
-    for (Socket socket : sockets) { socket.close(); }
+    for (Socket socket : sockets) {
+      socket.close();
+    }
   }
 }

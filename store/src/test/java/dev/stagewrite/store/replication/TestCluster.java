@@ -1,51 +1,61 @@
 package dev.stagewrite.store.replication;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.stagewrite.store.disk.DurableFiles;
-import java.time.Duration;
-import java.io.File;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.stream.IntStream;
-import dev.stagewrite.store.backend.KeyValueStore;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.stagewrite.store.peer.PeerSecurity;
-import java.util.Random;
-import java.net.ServerSocket;
-import dev.stagewrite.store.disk.StorageSettings;
-import dev.stagewrite.store.backend.StoreException;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import dev.stagewrite.store.peer.Topology;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.disk.DurableFiles;
+import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.PeerSecurity;
+import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.OpenOptions;
 import io.vertx.core.net.HostAndPort;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Store nodes in this process, with a proxy on every link. */
 final class TestCluster implements AutoCloseable {
-  static final StorageSettings SETTINGS = new StorageSettings(64L << 20, 2, Duration.ofMillis(200), Duration.ofMillis(300), Duration.ofHours(1), 1 << 20);
+  static final StorageSettings SETTINGS =
+      new StorageSettings(
+          64L << 20,
+          2,
+          Duration.ofMillis(200),
+          Duration.ofMillis(300),
+          Duration.ofHours(1),
+          1 << 20);
   static final PeerSecurity SECURITY = new PeerSecurity("test-secret", null, null);
   private static final String HOST = "127.0.0.1";
   private static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("t", 20));
 
   private record Node(Vertx vertx, ReplicatedStore store) {}
+
   private record Link(int source, int target, TcpProxy proxy) {}
 
   private final Path root;
@@ -57,41 +67,79 @@ final class TestCluster implements AutoCloseable {
   PeerSecurity security = SECURITY;
 
   TestCluster(Path root, int nodeCount) throws IOException {
-    this.root = root; this.nodeCount = nodeCount;
+    this.root = root;
+    this.nodeCount = nodeCount;
     basePort = findFreePorts(2 * nodeCount * nodeCount);
     for (int source = 0; source < nodeCount; source++) {
       for (int target = 0; target < nodeCount; target++) {
-        for (int offset = 0; source != target && offset < 2; offset++) { links.add(new Link(source, target, new TcpProxy(getPort(source, target) + offset, getPort(target, target) + offset))); }
+        for (int offset = 0; source != target && offset < 2; offset++) {
+          links.add(
+              new Link(
+                  source,
+                  target,
+                  new TcpProxy(
+                      getPort(source, target) + offset, getPort(target, target) + offset)));
+        }
       }
     }
   }
 
   /** Returns the first of {@code count} free ports below the ephemeral range. */
   private static int findFreePorts(int count) {
-    return new Random().ints(10_000, 20_000).filter(first -> IntStream.range(first, first + count).allMatch(TestCluster::isFree)).findFirst().orElseThrow();
+    return new Random()
+        .ints(10_000, 20_000)
+        .filter(first -> IntStream.range(first, first + count).allMatch(TestCluster::isFree))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) { return socket.isBound(); } catch (IOException e) { return false; }
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
   }
 
-  int getPort(int source, int target) { return basePort + 2 * (source * nodeCount + target); }
+  int getPort(int source, int target) {
+    return basePort + 2 * (source * nodeCount + target);
+  }
 
-  Topology getTopology(int node) { return new Topology(IntStream.range(0, nodeCount).mapToObj(target -> HostAndPort.create(HOST, getPort(node, target))).toList(), node); }
+  Topology getTopology(int node) {
+    return new Topology(
+        IntStream.range(0, nodeCount)
+            .mapToObj(target -> HostAndPort.create(HOST, getPort(node, target)))
+            .toList(),
+        node);
+  }
 
-  Path getDirectory(int node) { return root.resolve("node" + node); }
+  Path getDirectory(int node) {
+    return root.resolve("node" + node);
+  }
 
   void startNodes(int... indexes) throws IOException {
     for (int node : indexes) {
       Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(2));
-      try { nodes.put(node, new Node(vertx, new ReplicatedStore(vertx, getDirectory(node), HOST, getTopology(node), security, settings))); } catch (IOException | RuntimeException e) { vertx.close(); throw e; }
+      try {
+        nodes.put(
+            node,
+            new Node(
+                vertx,
+                new ReplicatedStore(
+                    vertx, getDirectory(node), HOST, getTopology(node), security, settings)));
+      } catch (IOException | RuntimeException e) {
+        vertx.close();
+        throw e;
+      }
     }
   }
 
   /** Starts the nodes that are down and waits until all are ready. */
   void startAll() throws IOException {
     startNodes(IntStream.range(0, nodeCount).filter(node -> !nodes.containsKey(node)).toArray());
-    waitUntil("all nodes are ready", () -> nodes.values().stream().allMatch(node -> node.store().getHealth().ready()));
+    waitUntil(
+        "all nodes are ready",
+        () -> nodes.values().stream().allMatch(node -> node.store().getHealth().ready()));
   }
 
   void stopNodes(int... indexes) {
@@ -102,45 +150,85 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  void isolateNode(int node) { links.stream().filter(link -> link.source() == node || link.target() == node).forEach(link -> link.proxy().setBlocked(true)); }
+  void isolateNode(int node) {
+    links.stream()
+        .filter(link -> link.source() == node || link.target() == node)
+        .forEach(link -> link.proxy().setBlocked(true));
+  }
 
-  void healNetwork() { links.forEach(link -> link.proxy().setBlocked(false)); }
+  void healNetwork() {
+    links.forEach(link -> link.proxy().setBlocked(false));
+  }
 
-  KeyValueStore.Health getHealth(int node) { return nodes.get(node).store().getHealth(); }
+  KeyValueStore.Health getHealth(int node) {
+    return nodes.get(node).store().getHealth();
+  }
 
-  boolean isLeader(int node, int groupIndex) { return getHealth(node).groups().stream().anyMatch(group -> group.groupIndex() == groupIndex && group.role().equals("LEADER")); }
+  boolean isLeader(int node, int groupIndex) {
+    return getHealth(node).groups().stream()
+        .anyMatch(group -> group.groupIndex() == groupIndex && group.role().equals("LEADER"));
+  }
 
   /** Returns distinct keys, one in each group. */
   List<String> createKeys(String prefix) {
     Topology topology = getTopology(0);
-    return IntStream.range(0, nodeCount).mapToObj(group -> IntStream.iterate(0, suffix -> suffix + 1).mapToObj(suffix -> prefix + suffix).filter(key -> topology.getGroupIndex(key) == group).findFirst().orElseThrow()).toList();
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            group ->
+                IntStream.iterate(0, suffix -> suffix + 1)
+                    .mapToObj(suffix -> prefix + suffix)
+                    .filter(key -> topology.getGroupIndex(key) == group)
+                    .findFirst()
+                    .orElseThrow())
+        .toList();
   }
 
   /** Runs {@code call} on a context of the node. */
   <T> Future<T> startCall(int index, Function<KeyValueStore, Future<T>> call) {
     Node node = nodes.get(index);
     CompletableFuture<T> result = new CompletableFuture<>();
-    node.vertx().runOnContext(unused -> Future.succeededFuture(node.store()).compose(call::apply).onSuccess(result::complete).onFailure(result::completeExceptionally));
+    node.vertx()
+        .runOnContext(
+            unused ->
+                Future.succeededFuture(node.store())
+                    .compose(call::apply)
+                    .onSuccess(result::complete)
+                    .onFailure(result::completeExceptionally));
     return Future.fromCompletionStage(result);
   }
 
-  <T> T runCall(int node, Function<KeyValueStore, Future<T>> call) { return startCall(node, call).await(); }
+  <T> T runCall(int node, Function<KeyValueStore, Future<T>> call) {
+    return startCall(node, call).await();
+  }
 
-  static Future<Outcome> writeValue(KeyValueStore store, String key, byte[] value, Condition condition) {
+  static Future<Outcome> writeValue(
+      KeyValueStore store, String key, byte[] value, Condition condition) {
     KeyValueStore.ValueWriter writer = store.startWrite(key, value.length);
     Future<Void> appended = Future.succeededFuture();
     for (int offset = 0; offset < value.length; offset += 300_001) {
-      Buffer chunk = Buffer.buffer(Arrays.copyOfRange(value, offset, Math.min(value.length, offset + 300_001)));
+      Buffer chunk =
+          Buffer.buffer(
+              Arrays.copyOfRange(value, offset, Math.min(value.length, offset + 300_001)));
       appended = appended.compose(unused -> writer.appendData(chunk));
     }
-    return appended.onFailure(failure -> writer.discardValue()).compose(unused -> writer.commitValue(computeEtag(value), Map.of("type", "test"), condition));
+    return appended
+        .onFailure(failure -> writer.discardValue())
+        .compose(
+            unused -> writer.commitValue(computeEtag(value), Map.of("type", "test"), condition));
   }
 
-  static String computeEtag(byte[] value) { return UUID.nameUUIDFromBytes(value).toString(); }
+  static String computeEtag(byte[] value) {
+    return UUID.nameUUIDFromBytes(value).toString();
+  }
 
-  void putValue(int node, String key, byte[] value) { assertThat(this.<Outcome>runCall(node, store -> writeValue(store, key, value, Condition.NONE))).isEqualTo(Outcome.WRITTEN); }
+  void putValue(int node, String key, byte[] value) {
+    assertThat(this.<Outcome>runCall(node, store -> writeValue(store, key, value, Condition.NONE)))
+        .isEqualTo(Outcome.WRITTEN);
+  }
 
-  Optional<Entry> getEntry(int node, String key) { return runCall(node, store -> store.getEntry(key)); }
+  Optional<Entry> getEntry(int node, String key) {
+    return runCall(node, store -> store.getEntry(key));
+  }
 
   byte[] getValue(int node, String key) throws IOException {
     Entry entry = getEntry(node, key).orElseThrow();
@@ -149,13 +237,30 @@ final class TestCluster implements AutoCloseable {
 
   byte[] getRange(int node, Entry entry, long offset, long length) throws IOException {
     Path file = Files.createTempFile(root, "value", "");
-    runCall(node, store -> store.sendValue(entry, offset, length, nodes.get(node).vertx().fileSystem().openBlocking(file.toString(), new OpenOptions())));
+    runCall(
+        node,
+        store ->
+            store.sendValue(
+                entry,
+                offset,
+                length,
+                nodes
+                    .get(node)
+                    .vertx()
+                    .fileSystem()
+                    .openBlocking(file.toString(), new OpenOptions())));
     return Files.readAllBytes(file);
   }
 
   List<Path> listBodyFiles(int node) {
-    return getTopology(node).getLocalGroups().stream().flatMap(group -> Stream.of("bodies", "partial-bodies").map(name -> getDirectory(node).resolve("groups/" + group + "/" + name)))
-        .flatMap(directory -> Arrays.stream(directory.toFile().listFiles())).map(File::toPath).toList();
+    return getTopology(node).getLocalGroups().stream()
+        .flatMap(
+            group ->
+                Stream.of("bodies", "partial-bodies")
+                    .map(name -> getDirectory(node).resolve("groups/" + group + "/" + name)))
+        .flatMap(directory -> Arrays.stream(directory.toFile().listFiles()))
+        .map(File::toPath)
+        .toList();
   }
 
   static byte[] createValue(long seed, int sizeBytes) {
@@ -167,12 +272,17 @@ final class TestCluster implements AutoCloseable {
   static void copyTree(Path source, Path target) throws IOException {
     DurableFiles.deleteTree(target);
     try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) { Files.copy(path, target.resolve(source.relativize(path))); }
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
     }
   }
 
   static void assertFails(int status, Future<?> result) {
-    assertThatThrownBy(result::await).isInstanceOfSatisfying(StoreException.class, failure -> assertThat(failure.getStatus()).as(failure.getMessage()).isEqualTo(status));
+    assertThatThrownBy(result::await)
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure -> assertThat(failure.getStatus()).as(failure.getMessage()).isEqualTo(status));
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
@@ -183,9 +293,12 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     healNetwork();
     List.copyOf(nodes.keySet()).forEach(this::stopNodes);
-    for (Link link : links) { link.proxy().close(); }
+    for (Link link : links) {
+      link.proxy().close();
+    }
   }
 }
