@@ -8,6 +8,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -23,9 +24,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +43,12 @@ public final class LocalObjectStore implements ObjectStore {
   // Inode numbers are reused and modification times are coarse, so small objects, which include
   // every object that the protocol replaces, get an ETag from their content.
   private static final int CONTENT_ETAG_LIMIT_BYTES = 4096;
-  private static final int READ_BUFFER_BYTES = 256 * 1024;
+  private static final int BUFFER_BYTES = 256 * 1024;
   // A file lock belongs to the process, so threads need a lock of their own.
   private static final Object PROCESS_LOCK = new Object();
+  private static final int MAXIMUM_SYNCED_DIRECTORY_COUNT = 10_000;
+  private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
+  private final Set<Path> syncedDirectories = ConcurrentHashMap.newKeySet();
 
   @Override
   public Optional<StoredObject> getObject(Location location) {
@@ -52,6 +60,8 @@ public final class LocalObjectStore implements ObjectStore {
           while (Files.isRegularFile(path)) {
             String fileEtag = getFileEtag(path);
             byte[] content = Files.readAllBytes(path);
+            // Its writer may not have synced the name yet, and the caller may act on what it reads.
+            syncDirectory(requireNonNull(path.getParent()));
             if (content.length <= CONTENT_ETAG_LIMIT_BYTES) {
               return new StoredObject(content, Digests.computeSha256(content));
             }
@@ -79,9 +89,10 @@ public final class LocalObjectStore implements ObjectStore {
                 "read",
                 location,
                 () -> {
+                  ByteBuffer buffer =
+                      Objects.requireNonNullElseGet(
+                          IDLE_BUFFERS.poll(), () -> ByteBuffer.allocateDirect(BUFFER_BYTES));
                   try (FileChannel channel = FileChannel.open(location.toPath())) {
-                    ByteBuffer buffer =
-                        ByteBuffer.allocate((int) Math.min(length, READ_BUFFER_BYTES));
                     for (long position = offset; position < offset + length; ) {
                       buffer
                           .clear()
@@ -93,6 +104,8 @@ public final class LocalObjectStore implements ObjectStore {
                       sink.write(position, buffer.flip());
                       position += count;
                     }
+                  } finally {
+                    IDLE_BUFFERS.add(buffer);
                   }
                   // Checked after the read, so that a change during the read is detected too.
                   return etag == null || etag.equals(describeFile(location.toPath()).etag());
@@ -118,8 +131,14 @@ public final class LocalObjectStore implements ObjectStore {
                     FileChannel.open(
                         temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                   for (ByteBuffer buffer : payload.getBuffers()) {
+                    // The JDK copies a heap buffer to a direct buffer of the same size, and keeps
+                    // that.
                     while (buffer.hasRemaining()) {
-                      channel.write(buffer);
+                      int count =
+                          channel.write(
+                              buffer.slice(
+                                  buffer.position(), Math.min(buffer.remaining(), BUFFER_BYTES)));
+                      buffer.position(buffer.position() + count);
                     }
                   }
                   channel.force(true);
@@ -144,31 +163,45 @@ public final class LocalObjectStore implements ObjectStore {
 
   private boolean publishFile(Path temporaryPath, Path path, WriteCondition condition)
       throws IOException {
-    if (condition instanceof WriteCondition.IfAbsent) {
+    if (!(condition instanceof WriteCondition.IfMatch)) {
       try {
         Files.createLink(path, temporaryPath);
         return true;
       } catch (FileAlreadyExistsException e) {
-        return false;
-      }
-    }
-    if (condition instanceof WriteCondition.IfMatch match) {
-      synchronized (PROCESS_LOCK) {
-        try (FileChannel lockChannel =
-            FileChannel.open(
-                path.resolveSibling(LOCK_NAME),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE)) {
-          lockChannel.lock();
-          return headObject(Location.of(path))
-                  .filter(current -> current.etag().equals(match.etag()))
-                  .isPresent()
-              && publishFile(temporaryPath, path, WriteCondition.NONE);
+        if (Files.isDirectory(path)) {
+          throw new IOException("the path is a directory", e);
+        }
+        if (condition instanceof WriteCondition.IfAbsent) {
+          return false;
         }
       }
     }
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    return true;
+    return runLocked(
+        path,
+        () -> {
+          if (condition instanceof WriteCondition.IfMatch match
+              && headObject(Location.of(path))
+                  .filter(current -> current.etag().equals(match.etag()))
+                  .isEmpty()) {
+            return false;
+          }
+          Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+          return true;
+        });
+  }
+
+  /** Excludes every other replacement in the directory of {@code path}, in any process. */
+  private static <T> T runLocked(Path path, FileOperation<T> operation) throws IOException {
+    synchronized (PROCESS_LOCK) {
+      try (FileChannel lockChannel =
+          FileChannel.open(
+              path.resolveSibling(LOCK_NAME),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        lockChannel.lock();
+        return operation.run();
+      }
+    }
   }
 
   @Override
@@ -178,7 +211,9 @@ public final class LocalObjectStore implements ObjectStore {
     for (Path path : findPaths(prefix, depth)) {
       String name = String.valueOf(path.getFileName());
       if (depth == Depth.CHILDREN && Files.isDirectory(path)) {
-        prefixes.add(Location.of(path));
+        if (containsFile(path)) {
+          prefixes.add(Location.of(path));
+        }
       } else if (!name.startsWith(TEMPORARY_PREFIX) && !name.equals(LOCK_NAME)) {
         headObject(Location.of(path)).ifPresent(objects::add);
       }
@@ -191,7 +226,14 @@ public final class LocalObjectStore implements ObjectStore {
     List<DeleteFailure> failures = new ArrayList<>();
     for (Location location : locations) {
       try {
-        Files.deleteIfExists(location.toPath());
+        Path path = location.toPath();
+        // A directory without a lock file has had no replacement, and its deletes need not create
+        // one.
+        if (Files.exists(path.resolveSibling(LOCK_NAME))) {
+          runLocked(path, () -> Files.deleteIfExists(path));
+        } else {
+          Files.deleteIfExists(path);
+        }
       } catch (IOException e) {
         failures.add(new DeleteFailure(location, e.toString()));
       }
@@ -216,6 +258,24 @@ public final class LocalObjectStore implements ObjectStore {
   @Override
   public Duration getListingStaleness(Location prefix) {
     return Duration.ZERO;
+  }
+
+  /** As on S3, a prefix exists only while something is stored below it. */
+  private static boolean containsFile(Path directory) {
+    return access(
+            "list",
+            Location.of(directory),
+            () -> {
+              try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+                for (Path child : children) {
+                  if (Files.isDirectory(child) ? containsFile(child) : !child.endsWith(LOCK_NAME)) {
+                    return true;
+                  }
+                }
+                return false;
+              }
+            })
+        .orElse(false);
   }
 
   private static List<Path> findPaths(Location prefix, Depth depth) {
@@ -268,18 +328,30 @@ public final class LocalObjectStore implements ObjectStore {
         + attributes.get("ino");
   }
 
-  private static void createDirectories(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Path parent = requireNonNull(directory.getParent());
-      createDirectories(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
+  /** Also syncs the name of a directory that exists: its creator may not have done so yet. */
+  private void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    boolean isPresent = Files.isDirectory(directory);
+    if (parent == null || (isPresent && syncedDirectories.contains(directory))) {
+      return;
     }
+    createDirectories(parent);
+    if (!isPresent) {
+      Files.createDirectories(directory);
+    }
+    syncDirectory(parent);
+    if (syncedDirectories.size() >= MAXIMUM_SYNCED_DIRECTORY_COUNT) {
+      syncedDirectories.clear();
+    }
+    syncedDirectories.add(directory);
   }
 
+  /** Skips a read-only directory, whose file system may not support the call. */
   private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
+    if (Files.isWritable(directory)) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
     }
   }
 

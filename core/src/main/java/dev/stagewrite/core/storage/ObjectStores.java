@@ -1,13 +1,11 @@
 package dev.stagewrite.core.storage;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the production store. */
 public final class ObjectStores {
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   private ObjectStores() {}
 
@@ -29,14 +27,12 @@ public final class ObjectStores {
         return request.apply(store != null ? store : createS3Store());
       }
 
-      // Created on first use, because loading the SDK takes longer than a small local job.
+      // Created on first use, so that a local job needs no S3 settings.
       private synchronized ObjectStore createS3Store() {
         if (s3Store == null) {
           s3Store =
               new ConditionCheckingObjectStore(
-                  new RetryingObjectStore(
-                      new S3ObjectStore(S3Settings.fromVariables(variables)),
-                      RetryPolicy.ofTimeout(RETRY_TIMEOUT)));
+                  new S3ObjectStore(S3Settings.fromVariables(variables)));
         }
         return s3Store;
       }

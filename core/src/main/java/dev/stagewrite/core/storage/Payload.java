@@ -19,7 +19,7 @@ public final class Payload {
   private final int crc32c;
 
   private Payload(List<ByteBuffer> buffers) {
-    this.buffers = List.copyOf(buffers);
+    this.buffers = buffers.stream().map(ByteBuffer::duplicate).toList();
     this.sizeBytes = buffers.stream().mapToLong(ByteBuffer::remaining).sum();
     CRC32C checksum = new CRC32C();
     buffers.forEach(buffer -> checksum.update(buffer.duplicate()));
@@ -65,6 +65,21 @@ public final class Payload {
   /** Returns new views of the content, in order. */
   public List<ByteBuffer> getBuffers() {
     return buffers.stream().map(ByteBuffer::duplicate).toList();
+  }
+
+  /** Returns at most {@code length} bytes from {@code offset}, without copying them. */
+  Payload slice(long offset, long length) {
+    List<ByteBuffer> slices = new ArrayList<>();
+    long bufferOffset = 0;
+    for (ByteBuffer buffer : buffers) {
+      long start = Math.max(0, offset - bufferOffset);
+      long end = Math.min(buffer.remaining(), offset + length - bufferOffset);
+      if (start < end) {
+        slices.add(buffer.slice(buffer.position() + (int) start, (int) (end - start)));
+      }
+      bufferOffset += buffer.remaining();
+    }
+    return new Payload(slices);
   }
 
   /** Returns a new stream over the content. */

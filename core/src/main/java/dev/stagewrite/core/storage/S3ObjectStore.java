@@ -1,78 +1,66 @@
 package dev.stagewrite.core.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.S3Settings.UploadChecksum;
 import java.io.EOFException;
-import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Clock;
 import java.time.Duration;
-import java.util.Base64;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.ResponseBytes;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.EncodingType;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
-/**
- * The S3 API through the AWS SDK. Each call is one attempt; {@link RetryingObjectStore} resends.
- */
-public final class S3ObjectStore implements ObjectStore {
+/** The S3 API, with retries and with failover between the endpoints of one store. */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final String STALENESS_HEADER = "x-stagewrite-listing-staleness-ms";
-  private static final Duration UNKNOWN_STORE_STALENESS = Duration.ofSeconds(10);
-  private static final int READ_BUFFER_BYTES = 256 * 1024;
+  private static final long DELETE_COST_BYTES = 32 << 10;
   private final S3Settings settings;
-  private final S3Client client;
+  private final S3Transport transport;
 
   /** Creates a client; it sends no request. */
   public S3ObjectStore(S3Settings settings) {
+    this(settings, Clock.systemUTC());
+  }
+
+  /** Creates a client whose signatures use {@code clock}, until the store reports another time. */
+  public S3ObjectStore(S3Settings settings, Clock clock) {
     this.settings = settings;
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .region(Region.of(settings.region()))
-            .credentialsProvider(settings.credentials())
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .httpClientBuilder(
-                Apache5HttpClient.builder().maxConnections(512).expectContinueEnabled(false))
-            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
-            .overrideConfiguration(
-                configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
-    if (!settings.endpoints().isEmpty()) {
-      builder.endpointOverride(settings.endpoints().get(0)).forcePathStyle(true);
-    }
-    this.client = builder.build();
+    transport = new S3Transport(settings, clock);
+  }
+
+  /** Creates a bucket in the store's default region, unless it exists. */
+  public void createBucket(String bucket) {
+    transport.sendCall(
+        S3Call.ofBucket("PUT", Location.of(bucket, "")).expectStatuses(409),
+        (response, body) -> true);
   }
 
   @Override
   public Optional<StoredObject> getObject(Location location) {
-    return send(
-        "GET",
-        location,
-        Set.of(404),
-        () -> {
-          ResponseBytes<GetObjectResponse> response =
-              client.getObjectAsBytes(
-                  request -> request.bucket(location.getBucket()).key(location.getKey()));
-          return new StoredObject(response.asByteArrayUnsafe(), response.response().eTag());
+    if (location.getKey().isEmpty()) {
+      return Optional.empty();
+    }
+    return transport.sendCall(
+        S3Call.ofObject("GET", location).expectStatuses(404),
+        (response, body) -> {
+          long sizeBytes = response.getEntity().getContentLength();
+          if (sizeBytes > Integer.MAX_VALUE - 8) {
+            throw StagewriteException.ofInvalidInput(
+                "Object %s has %d bytes, too many to read at once", location, sizeBytes);
+          }
+          byte[] content = sizeBytes < 0 ? body.readAllBytes() : new byte[(int) sizeBytes];
+          if (sizeBytes > 0) {
+            readFully(body, content, content.length);
+          }
+          return new StoredObject(content, getHeader(response, "ETag"));
         });
   }
 
@@ -81,16 +69,13 @@ public final class S3ObjectStore implements ObjectStore {
     if (location.getKey().isEmpty()) {
       return Optional.empty();
     }
-    return send(
-        "HEAD",
-        location,
-        Set.of(404),
-        () -> {
-          HeadObjectResponse response =
-              client.headObject(
-                  request -> request.bucket(location.getBucket()).key(location.getKey()));
-          return new ObjectInfo(location, response.contentLength(), response.eTag());
-        });
+    return transport.sendCall(
+        S3Call.ofObject("HEAD", location).expectStatuses(404),
+        (response, body) ->
+            new ObjectInfo(
+                location,
+                Long.parseLong(getHeader(response, "Content-Length")),
+                getHeader(response, "ETag")));
   }
 
   @Override
@@ -99,34 +84,45 @@ public final class S3ObjectStore implements ObjectStore {
     if (length == 0) {
       return;
     }
+    String range = offset + "-" + (offset + length - 1);
+    S3Call call =
+        S3Call.ofObject("GET", location)
+            .setHeader("if-match", etag)
+            .setHeader("range", "bytes=" + range)
+            .expectStatuses(404, 412, 416);
     boolean isComplete =
-        send(
-                "GET",
-                location,
-                Set.of(404, 412, 416),
-                () ->
-                    client.getObject(
-                        request ->
-                            request
-                                .bucket(location.getBucket())
-                                .key(location.getKey())
-                                .ifMatch(etag)
-                                .range("bytes=" + offset + "-" + (offset + length - 1)),
-                        (response, stream) -> {
-                          if (response.contentLength() != length) {
-                            return false;
-                          }
-                          byte[] buffer = new byte[(int) Math.min(length, READ_BUFFER_BYTES)];
-                          for (long position = offset; position < offset + length; ) {
-                            int count = stream.readNBytes(buffer, 0, buffer.length);
-                            if (count == 0) {
-                              throw new EOFException("The response ended at position " + position);
-                            }
-                            sink.write(position, ByteBuffer.wrap(buffer, 0, count));
-                            position += count;
-                          }
-                          return true;
-                        }))
+        transport
+            .sendCall(
+                call,
+                (response, body) -> {
+                  // The headers are checked too, because a store may ignore Range or If-Match.
+                  boolean hasRange =
+                      response.getCode() == 206
+                          ? getHeader(response, "Content-Range").startsWith("bytes " + range + "/")
+                          : offset == 0 && response.getEntity().getContentLength() == length;
+                  if (!hasRange
+                      || (etag != null
+                          && !etag.replace("\"", "")
+                              .equals(getHeader(response, "ETag").replace("\"", "")))) {
+                    return false;
+                  }
+                  byte[] buffer = new byte[(int) Math.min(length, S3Transport.BUFFER_BYTES)];
+                  for (long position = offset;
+                      position < offset + length;
+                      position += buffer.length) {
+                    int count = (int) Math.min(buffer.length, offset + length - position);
+                    readFully(body, buffer, count);
+                    try {
+                      sink.write(position, ByteBuffer.wrap(buffer, 0, count));
+                    } catch (IOException e) {
+                      throw new StagewriteException(
+                          ErrorCode.FAILURE,
+                          "Cannot store the bytes read from " + location + ": " + e,
+                          e);
+                    }
+                  }
+                  return true;
+                })
             .orElse(false);
     if (!isComplete) {
       throw StorageErrors.createChangedException(location, etag);
@@ -135,164 +131,212 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Optional<String> putObject(Location location, Payload payload, WriteCondition condition) {
-    PutObjectRequest.Builder request =
-        PutObjectRequest.builder()
-            .bucket(location.getBucket())
-            .key(location.getKey())
-            .checksumCRC32C(
-                Base64.getEncoder()
-                    .encodeToString(ByteBuffer.allocate(4).putInt(payload.getCrc32c()).array()));
-    if (condition instanceof WriteCondition.IfMatch match) {
-      request.ifMatch(match.etag());
-    } else if (condition instanceof WriteCondition.IfAbsent) {
-      request.ifNoneMatch("*");
+    if (payload.getSizeBytes() > settings.maximumPutBytes()) {
+      return uploadParts(location, payload, condition);
     }
-    RequestBody body =
-        RequestBody.fromContentProvider(
-            payload::openStream, payload.getSizeBytes(), "application/octet-stream");
-    return send(
-        "PUT", location, Set.of(404, 412), () -> client.putObject(request.build(), body).eTag());
+    return transport.sendCall(
+        S3Call.ofObject("PUT", location)
+            .setPayload(payload, settings.checksum())
+            .setCondition(condition),
+        (response, body) -> getHeader(response, "ETag"));
+  }
+
+  /** An upload that fails is left to cleanup, which lists and aborts it. */
+  private Optional<String> uploadParts(
+      Location location, Payload payload, WriteCondition condition) {
+    String uploadId =
+        S3Xml.getText(
+            requestDocument(
+                S3Call.ofObject("POST", location).setParameter("uploads", ""),
+                "InitiateMultipartUploadResult"),
+            "UploadId");
+    List<Map<String, String>> parts = new ArrayList<>();
+    for (long offset = 0; offset < payload.getSizeBytes(); offset += settings.maximumPutBytes()) {
+      String partNumber = Integer.toString(parts.size() + 1);
+      // Stores differ in their support for checksums of parts, but all verify Content-MD5.
+      S3Call call =
+          S3Call.ofObject("PUT", location)
+              .setParameter("uploadId", uploadId)
+              .setParameter("partNumber", partNumber)
+              .setPayload(payload.slice(offset, settings.maximumPutBytes()), UploadChecksum.MD5);
+      parts.add(
+          Map.of(
+              "PartNumber",
+              partNumber,
+              "ETag",
+              transport
+                  .sendCall(call, (response, body) -> getHeader(response, "ETag"))
+                  .orElseThrow()));
+    }
+    S3Call completion =
+        S3Call.ofObject("POST", location)
+            .setParameter("uploadId", uploadId)
+            .setPayload(
+                S3Xml.formatDocument("CompleteMultipartUpload", "Part", parts), UploadChecksum.MD5)
+            .setCondition(condition);
+    completion.writtenBytes = payload.getSizeBytes();
+    Optional<String> etag =
+        transport.sendCall(
+            completion,
+            (response, body) ->
+                S3Xml.getText(S3Xml.parseResult(body, "CompleteMultipartUploadResult"), "ETag"));
+    if (etag.isEmpty()) {
+      abortUpload(new IncompleteUpload(location, uploadId));
+    }
+    return etag;
   }
 
   @Override
   public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
     String bucket = prefix.getBucket();
-    ListObjectsV2Response response =
-        send(
-            "LIST",
-            prefix,
-            () ->
-                client.listObjectsV2(
-                    request ->
-                        request
-                            .bucket(bucket)
-                            .prefix(getKeyPrefix(prefix))
-                            .delimiter(depth == Depth.CHILDREN ? "/" : null)
-                            .encodingType(EncodingType.URL)
-                            .continuationToken(token)));
+    XmlElement page =
+        requestDocument(
+            createListingCall(prefix)
+                .setParameter("list-type", "2")
+                .setParameter("delimiter", depth == Depth.CHILDREN ? "/" : null)
+                .setParameter("continuation-token", token),
+            "ListBucketResult");
+    String nextToken = isTruncated(page) ? S3Xml.getText(page, "NextContinuationToken") : null;
+    if ("".equals(nextToken)) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE, "A truncated listing of %s has no NextContinuationToken", prefix);
+    }
     return new ListPage(
-        response.contents().stream()
+        page.getElementsByName("Contents").stream()
             .map(
                 object ->
-                    new ObjectInfo(Location.of(bucket, object.key()), object.size(), object.eTag()))
+                    new ObjectInfo(
+                        Location.of(bucket, S3Xml.getKey(page, object, "Key")),
+                        Long.parseLong(S3Xml.getText(object, "Size")),
+                        S3Xml.getText(object, "ETag")))
             .toList(),
-        response.commonPrefixes().stream()
-            .map(
-                child ->
-                    Location.of(bucket, child.prefix().substring(0, child.prefix().length() - 1)))
+        page.getElementsByName("CommonPrefixes").stream()
+            .map(child -> S3Xml.getKey(page, child, "Prefix"))
+            .map(key -> Location.of(bucket, key.substring(0, key.length() - 1)))
             .toList(),
-        response.isTruncated() ? requireNonNull(response.nextContinuationToken()) : null);
+        nextToken);
   }
 
   @Override
   public List<DeleteFailure> deleteObjects(List<Location> locations) {
-    if (locations.isEmpty()) {
+    List<Map<String, String>> keys = new ArrayList<>();
+    for (Location location : locations) {
+      if (!location.getBucket().equals(locations.get(0).getBucket())) {
+        throw new IllegalArgumentException(
+            location + " is not in the bucket of " + locations.get(0));
+      }
+      if (location.getKey().chars().allMatch(character -> character >= ' ' && character < 0xfffe)) {
+        keys.add(Map.of("Key", location.getKey()));
+      } else {
+        // XML cannot carry this key.
+        transport.sendCall(
+            S3Call.ofObject("DELETE", location).expectStatuses(404), (response, body) -> true);
+      }
+    }
+    if (keys.isEmpty()) {
       return List.of();
     }
-    String bucket = locations.get(0).getBucket();
-    List<ObjectIdentifier> keys =
-        locations.stream()
-            .map(location -> ObjectIdentifier.builder().key(location.getKey()).build())
-            .toList();
-    return send(
-            "DELETE",
-            locations.get(0),
-            () ->
-                client.deleteObjects(
-                    request ->
-                        request.bucket(bucket).delete(delete -> delete.objects(keys).quiet(true))))
-        .errors()
-        .stream()
+    Location first = locations.get(0);
+    S3Call call =
+        S3Call.ofBucket("POST", first)
+            .setParameter("delete", "")
+            .setPayload(S3Xml.formatDocument("Delete", "Object", keys), UploadChecksum.MD5);
+    call.writtenBytes = keys.size() * DELETE_COST_BYTES;
+    return requestDocument(call, "DeleteResult").getElementsByName("Error").stream()
         .map(
             error ->
                 new DeleteFailure(
-                    Location.of(bucket, error.key()), error.code() + ": " + error.message()))
+                    Location.of(first.getBucket(), S3Xml.getText(error, "Key")),
+                    S3Xml.getText(error, "Code") + ": " + S3Xml.getText(error, "Message")))
         .toList();
   }
 
   @Override
   public List<IncompleteUpload> listIncompleteUploads(Location prefix) {
-    return send(
-        "LIST uploads",
-        prefix,
-        () ->
-            client
-                .listMultipartUploadsPaginator(
-                    request -> request.bucket(prefix.getBucket()).prefix(getKeyPrefix(prefix)))
-                .uploads()
-                .stream()
-                .map(
-                    upload ->
-                        new IncompleteUpload(
-                            Location.of(prefix.getBucket(), upload.key()), upload.uploadId()))
-                .toList());
+    List<IncompleteUpload> uploads = new ArrayList<>();
+    S3Call call = createListingCall(prefix).setParameter("uploads", "");
+    XmlElement page;
+    do {
+      page = requestDocument(call, "ListMultipartUploadsResult");
+      for (XmlElement upload : page.getElementsByName("Upload")) {
+        uploads.add(
+            new IncompleteUpload(
+                Location.of(prefix.getBucket(), S3Xml.getKey(page, upload, "Key")),
+                S3Xml.getText(upload, "UploadId")));
+      }
+      call.setParameter("key-marker", S3Xml.getKey(page, page, "NextKeyMarker"))
+          .setParameter("upload-id-marker", S3Xml.getText(page, "NextUploadIdMarker"));
+    } while (isTruncated(page));
+    return uploads;
   }
 
   @Override
   public void abortUpload(IncompleteUpload upload) {
-    Location location = upload.location();
-    send(
-        "DELETE upload",
-        location,
-        Set.of(404),
-        () ->
-            client.abortMultipartUpload(
-                request ->
-                    request
-                        .bucket(location.getBucket())
-                        .key(location.getKey())
-                        .uploadId(upload.uploadId())));
+    transport.sendCall(
+        S3Call.ofObject("DELETE", upload.location())
+            .setParameter("uploadId", upload.uploadId())
+            .expectStatuses(404),
+        (response, body) -> true);
   }
 
   @Override
   public Duration getListingStaleness(Location prefix) {
-    if (settings.endpoints().isEmpty()) {
+    if (settings.endpoints().stream()
+        .allMatch(endpoint -> endpoint.getHost().matches("(.+\\.)?s3[.-].*amazonaws\\.com"))) {
       return Duration.ZERO;
     }
-    return send(
-            "HEAD", prefix, () -> client.headBucket(request -> request.bucket(prefix.getBucket())))
-        .sdkHttpResponse()
-        .firstMatchingHeader(STALENESS_HEADER)
-        .map(text -> Duration.ofMillis(Long.parseLong(text)))
-        .orElse(UNKNOWN_STORE_STALENESS);
+    return transport
+        .sendCall(
+            S3Call.ofBucket("HEAD", prefix).expectStatuses(403, 404),
+            (response, body) ->
+                response.containsHeader(STALENESS_HEADER)
+                    ? Duration.ofMillis(Long.parseLong(getHeader(response, STALENESS_HEADER)))
+                    : settings.listingStaleness())
+        .orElseGet(
+            () -> {
+              // A HEAD response has no error code. A listing names the cause, or shows that the key
+              // may list only this prefix.
+              listPage(prefix, Depth.CHILDREN, null);
+              return settings.listingStaleness();
+            });
   }
 
-  private static String getKeyPrefix(Location prefix) {
-    return prefix.getKey().isEmpty() ? "" : prefix.getKey() + "/";
+  /** Closes the idle and active connections. */
+  @Override
+  public void close() {
+    transport.close();
   }
 
-  private static <T> T send(String method, Location location, Supplier<T> request) {
-    return send(method, location, Set.of(), request).orElseThrow();
+  private static S3Call createListingCall(Location prefix) {
+    return S3Call.ofBucket("GET", prefix)
+        .setParameter("prefix", prefix.getKey().isEmpty() ? "" : prefix.getKey() + "/")
+        .setParameter("encoding-type", "url");
   }
 
-  /** Sends one request; returns empty for a status in {@code expectedStatuses}. */
-  private static <T> Optional<T> send(
-      String method, Location location, Set<Integer> expectedStatuses, Supplier<T> request) {
-    try {
-      return Optional.of(request.get());
-    } catch (S3Exception e) {
-      int status = e.statusCode();
-      String errorCode =
-          e.awsErrorDetails() == null ? "" : String.valueOf(e.awsErrorDetails().errorCode());
-      if (errorCode.equals("NoSuchBucket")) {
-        throw StagewriteException.ofInvalidInput(
-            "Bucket '%s' does not exist", location.getBucket());
-      }
-      if (expectedStatuses.contains(status)) {
-        return Optional.empty();
-      }
-      boolean isRetryable =
-          status == 409
-              || status == 429
-              || (status >= 500 && status != 501 && status != 507)
-              || errorCode.equals("RequestTimeout");
-      throw new StagewriteException(
-          isRetryable ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE,
-          method + " " + location + " failed: " + e.getMessage(),
-          e);
-    } catch (SdkClientException | UncheckedIOException e) {
-      throw new StagewriteException(
-          ErrorCode.STORE_UNAVAILABLE, method + " " + location + " failed: " + e.getMessage(), e);
+  private static boolean isTruncated(XmlElement page) {
+    return Boolean.parseBoolean(S3Xml.getText(page, "IsTruncated"));
+  }
+
+  private XmlElement requestDocument(S3Call call, String rootName) {
+    return transport
+        .sendCall(call, (response, body) -> S3Xml.parseResult(body, rootName))
+        .orElseThrow();
+  }
+
+  private static void readFully(InputStream body, byte[] buffer, int length) throws IOException {
+    if (body.readNBytes(buffer, 0, length) < length) {
+      throw new EOFException("The response body is truncated");
     }
+  }
+
+  private static String getHeader(HttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    if (header == null) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "The endpoint is not an S3 service: its response has no %s header",
+          name);
+    }
+    return header.getValue();
   }
 }

@@ -1,9 +1,14 @@
 package dev.stagewrite.core.storage;
 
+import dev.stagewrite.core.StagewriteException;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -14,30 +19,124 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * How to reach S3.
  *
  * @param endpoints equivalent endpoints of one store; empty for AWS
+ * @param trustedCertificates a PEM file that replaces the JVM's trust store
+ * @param listingStaleness the staleness bound of a store that advertises none
+ * @param stallTimeout how long the first attempt of a request may make no progress; it doubles
+ *     after each timeout
+ * @param retryTimeout no attempt starts later than this after the first; zero allows one attempt
+ * @param maximumPutBytes a larger payload is uploaded in parts of this size
  */
-public record S3Settings(List<URI> endpoints, String region, AwsCredentialsProvider credentials) {
-  /** Reads {@code STAGEWRITE_S3_ENDPOINTS} and the standard {@code AWS_*} variables. */
+public record S3Settings(
+    List<URI> endpoints,
+    String region,
+    AwsCredentialsProvider credentials,
+    @Nullable Path trustedCertificates,
+    UploadChecksum checksum,
+    Duration listingStaleness,
+    Duration stallTimeout,
+    Duration retryTimeout,
+    long maximumPutBytes) {
+  /** The header with which the store verifies an upload. */
+  public enum UploadChecksum {
+    CRC32C,
+    /**
+     * Works on stores that refuse {@code x-amz-checksum-crc32c}, and is for those only: it costs
+     * the client and the store about 1.5 CPU seconds per GB each (journal/s3-client.md).
+     */
+    MD5
+  }
+
+  /** Reads the variables that docs/s3-api.md lists. */
   public static S3Settings fromVariables(Map<String, String> variables) {
-    String endpoints =
-        variables.getOrDefault(
-            "STAGEWRITE_S3_ENDPOINTS", variables.getOrDefault("AWS_ENDPOINT_URL", ""));
-    String accessKey = variables.get("AWS_ACCESS_KEY_ID");
-    String secretKey = variables.get("AWS_SECRET_ACCESS_KEY");
-    String sessionToken = variables.get("AWS_SESSION_TOKEN");
-    AwsCredentialsProvider credentials =
-        accessKey == null || secretKey == null
-            ? DefaultCredentialsProvider.builder().build()
-            : StaticCredentialsProvider.create(
-                sessionToken == null
-                    ? AwsBasicCredentials.create(accessKey, secretKey)
-                    : AwsSessionCredentials.create(accessKey, secretKey, sessionToken));
-    return new S3Settings(
-        Stream.of(endpoints.split(","))
+    List<URI> endpoints =
+        Stream.of(
+                findVariable(
+                        variables,
+                        "STAGEWRITE_S3_ENDPOINTS",
+                        "AWS_ENDPOINT_URL_S3",
+                        "AWS_ENDPOINT_URL")
+                    .orElse("")
+                    .split(","))
             .map(String::strip)
             .filter(text -> !text.isEmpty())
-            .map(URI::create)
-            .toList(),
-        variables.getOrDefault("AWS_REGION", "us-east-1"),
-        credentials);
+            .map(S3Settings::parseEndpoint)
+            .toList();
+    String checksum = findVariable(variables, "STAGEWRITE_S3_CHECKSUM").orElse("crc32c");
+    return new S3Settings(
+        endpoints,
+        findVariable(variables, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1"),
+        readCredentials(variables),
+        findVariable(variables, "STAGEWRITE_TLS_CA").map(Path::of).orElse(null),
+        Stream.of(UploadChecksum.values())
+            .filter(value -> value.name().equalsIgnoreCase(checksum))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    StagewriteException.ofInvalidInput(
+                        "STAGEWRITE_S3_CHECKSUM must be crc32c or md5, but is '%s'", checksum)),
+        readMillis(variables, "STAGEWRITE_S3_LISTING_STALENESS_MS", 10_000),
+        // A short timeout pays off only when another endpoint can take over.
+        readMillis(
+            variables, "STAGEWRITE_S3_STALL_TIMEOUT_MS", endpoints.size() > 1 ? 1500 : 10_000),
+        readMillis(variables, "STAGEWRITE_S3_RETRY_TIMEOUT_MS", 60_000),
+        4L << 30);
+  }
+
+  /** Returns these settings with another limit on the size of one PUT. */
+  public S3Settings withMaximumPutBytes(long sizeBytes) {
+    return new S3Settings(
+        endpoints,
+        region,
+        credentials,
+        trustedCertificates,
+        checksum,
+        listingStaleness,
+        stallTimeout,
+        retryTimeout,
+        sizeBytes);
+  }
+
+  private static AwsCredentialsProvider readCredentials(Map<String, String> variables) {
+    String accessKey = findVariable(variables, "AWS_ACCESS_KEY_ID").orElse(null);
+    String secretKey = findVariable(variables, "AWS_SECRET_ACCESS_KEY").orElse(null);
+    String sessionToken = findVariable(variables, "AWS_SESSION_TOKEN").orElse(null);
+    if (accessKey == null || secretKey == null) {
+      return DefaultCredentialsProvider.builder().build();
+    }
+    return StaticCredentialsProvider.create(
+        sessionToken == null
+            ? AwsBasicCredentials.create(accessKey, secretKey)
+            : AwsSessionCredentials.create(accessKey, secretKey, sessionToken));
+  }
+
+  private static URI parseEndpoint(String text) {
+    try {
+      URI endpoint = URI.create(text.replaceFirst("/+$", ""));
+      if (endpoint.getHost() == null || !String.valueOf(endpoint.getScheme()).matches("https?")) {
+        throw new IllegalArgumentException("expected http://HOST[:PORT] or https://HOST[:PORT]");
+      }
+      return endpoint;
+    } catch (IllegalArgumentException e) {
+      throw StagewriteException.ofInvalidInput(
+          "S3 endpoint '%s' is invalid: %s", text, e.getMessage());
+    }
+  }
+
+  private static Duration readMillis(
+      Map<String, String> variables, String name, long defaultMillis) {
+    String text = findVariable(variables, name).orElse(Long.toString(defaultMillis));
+    if (!text.matches("\\d{1,9}")) {
+      throw StagewriteException.ofInvalidInput(
+          "%s must be a number of milliseconds, but is '%s'", name, text);
+    }
+    return Duration.ofMillis(Long.parseLong(text));
+  }
+
+  /** Returns the first of the variables that is set and not empty. */
+  private static Optional<String> findVariable(Map<String, String> variables, String... names) {
+    return Stream.of(names)
+        .map(name -> variables.getOrDefault(name, ""))
+        .filter(value -> !value.isEmpty())
+        .findFirst();
   }
 }

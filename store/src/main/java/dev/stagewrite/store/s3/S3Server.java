@@ -9,6 +9,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ public final class S3Server {
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 8;
   private static final int IDLE_TIMEOUT_SECONDS = 300;
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
+  private static final AtomicInteger SERVER_COUNT = new AtomicInteger();
   private volatile int port;
 
   private S3Server() {}
@@ -25,6 +27,7 @@ public final class S3Server {
   public static Future<S3Server> start(
       Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
     S3Server server = new S3Server();
+    int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);
     AdminHandler admin = new AdminHandler(options.adminToken(), store, registry, faults);
     Supplier<Deployable> listener =
@@ -38,8 +41,8 @@ public final class S3Server {
                   .requestHandler(
                       request ->
                           (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
-                  // With a negative port, all event loops share one free port.
-                  .listen(options.port() == 0 ? -1 : options.port(), options.host())
+                  // All event loops that listen on the same negative port share one free port.
+                  .listen(options.port() == 0 ? -serverNumber : options.port(), options.host())
                   .onSuccess(bound -> server.port = bound.actualPort());
             };
     Uploads uploads = new Uploads(store);

@@ -1,0 +1,110 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One S3 request, independent of the endpoint that receives it. */
+final class S3Call {
+  /** Converts a successful response. An {@link IOException} makes the request be sent again. */
+  interface ResponseReader<T> {
+    T readResponse(ClassicHttpResponse response, InputStream body) throws IOException;
+  }
+
+  final String method;
+  final Location location;
+  final String key;
+  final SortedMap<String, String> parameters = new TreeMap<>();
+  final SortedMap<String, String> headers = new TreeMap<>();
+  @Nullable Payload payload;
+
+  /** The bytes that the store must make durable before it answers. */
+  long writtenBytes;
+
+  /** The error statuses that give an empty result. */
+  Set<Integer> expectedStatuses = Set.of();
+
+  private S3Call(String method, Location location, String key) {
+    this.method = method;
+    this.location = location;
+    this.key = key;
+  }
+
+  static S3Call ofObject(String method, Location location) {
+    if (location.getKey().isEmpty()) {
+      throw StagewriteException.ofInvalidInput("Location %s is a bucket, not an object", location);
+    }
+    return new S3Call(method, location, location.getKey());
+  }
+
+  /** Returns a request to the bucket of {@code location}. */
+  static S3Call ofBucket(String method, Location location) {
+    return new S3Call(method, location, "");
+  }
+
+  /** Sets a query parameter unless {@code value} is null. */
+  S3Call setParameter(String name, @Nullable String value) {
+    if (value != null) {
+      parameters.put(name, value);
+    }
+    return this;
+  }
+
+  /** Sets a header, whose name is in lowercase, unless {@code value} is null. */
+  S3Call setHeader(String name, @Nullable String value) {
+    if (value != null) {
+      headers.put(name, value);
+    }
+    return this;
+  }
+
+  S3Call setPayload(Payload content, S3Settings.UploadChecksum checksum) {
+    payload = content;
+    writtenBytes = content.getSizeBytes();
+    return checksum == S3Settings.UploadChecksum.MD5
+        ? setHeader("content-md5", Base64.getEncoder().encodeToString(computeMd5(content)))
+        : setHeader(
+            "x-amz-checksum-crc32c",
+            Base64.getEncoder()
+                .encodeToString(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(content.getCrc32c()).array()));
+  }
+
+  S3Call setCondition(WriteCondition condition) {
+    if (condition instanceof WriteCondition.IfMatch match) {
+      return setHeader("if-match", match.etag()).expectStatuses(404, 412);
+    }
+    return condition instanceof WriteCondition.IfAbsent
+        ? setHeader("if-none-match", "*").expectStatuses(412)
+        : this;
+  }
+
+  S3Call expectStatuses(Integer... statuses) {
+    expectedStatuses = Set.of(statuses);
+    return this;
+  }
+
+  private static byte[] computeMd5(Payload content) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("MD5");
+      content.getBuffers().forEach(digest::update);
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return method + " " + location + (parameters.isEmpty() ? "" : " " + parameters.keySet());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
+import org.apache.hc.core5.pool.PoolReusePolicy;
+import org.apache.hc.core5.ssl.SSLContexts;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
+
+/** One address of a bucket, with its connections and its recent latency. */
+final class S3Endpoint {
+  private static final int MAXIMUM_CONNECTION_COUNT = 4096;
+  private static final long FAILURE_LATENCY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  final URI bucketUri;
+  final HttpHost host;
+  final CloseableHttpClient client;
+  private final PoolingHttpClientConnectionManager connections;
+  private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final AtomicLong latencyNanos = new AtomicLong();
+  private volatile long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
+
+  S3Endpoint(URI bucketUri, S3Settings settings) {
+    this.bucketUri = bucketUri;
+    host = new HttpHost(bucketUri.getScheme(), bucketUri.getHost(), bucketUri.getPort());
+    // The connection manager's builder would load the JVM's trust store even for plain HTTP.
+    TlsSocketStrategy tls =
+        bucketUri.getScheme().equals("https")
+            ? new DefaultClientTlsStrategy(createTlsContext(settings.trustedCertificates()))
+            : null;
+    connections =
+        new PoolingHttpClientConnectionManager(
+            new DefaultHttpClientConnectionOperator(null, null, scheme -> tls),
+            PoolConcurrencyPolicy.LAX,
+            PoolReusePolicy.LIFO,
+            null,
+            null);
+    Timeout connectTimeout = Timeout.of(settings.stallTimeout().multipliedBy(2));
+    connections.setDefaultMaxPerRoute(MAXIMUM_CONNECTION_COUNT);
+    connections.setDefaultSocketConfig(
+        SocketConfig.custom().setSoTimeout(Timeout.DISABLED).build());
+    connections.setDefaultConnectionConfig(
+        ConnectionConfig.custom()
+            .setConnectTimeout(connectTimeout)
+            .setValidateAfterInactivity(TimeValue.ofSeconds(5))
+            .build());
+    connections.setDefaultTlsConfig(TlsConfig.custom().setHandshakeTimeout(connectTimeout).build());
+    client = HttpClients.createMinimal(connections);
+  }
+
+  private static SSLContext createTlsContext(@Nullable Path trustedCertificates) {
+    try {
+      if (trustedCertificates == null) {
+        return SSLContext.getDefault();
+      }
+      KeyStore trustStore = KeyStore.getInstance("PKCS12");
+      trustStore.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(
+                  new ByteArrayInputStream(Files.readAllBytes(trustedCertificates)))) {
+        trustStore.setCertificateEntry("certificate-" + trustStore.size(), certificate);
+      }
+      if (trustStore.size() == 0) {
+        throw new IOException("the file has no certificate");
+      }
+      return SSLContexts.custom().loadTrustMaterial(trustStore, null).build();
+    } catch (GeneralSecurityException | IOException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "Cannot load STAGEWRITE_TLS_CA=" + trustedCertificates + ": " + e,
+          e);
+    }
+  }
+
+  /** Returns an estimate that rises over several slow requests, and falls with one fast request. */
+  long getLatencyNanos() {
+    return latencyNanos.get();
+  }
+
+  void recordLatency(long sampleNanos) {
+    latencyNanos.updateAndGet(
+        estimate -> Math.min(sampleNanos, estimate + (sampleNanos - estimate) / 4));
+  }
+
+  void recordFailure() {
+    latencyNanos.set(FAILURE_LATENCY_NANOS);
+  }
+
+  /** After one broken connection the idle ones are suspect, and each would cost a retry. */
+  void closeIdleConnections() {
+    connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
+  }
+
+  /** Runs {@code probe} in the background, unless one is running or has just run. */
+  void startProbe(Runnable probe) {
+    if (System.nanoTime() - probedAtNanos >= PROBE_INTERVAL_NANOS
+        && isProbing.compareAndSet(false, true)) {
+      Thread thread =
+          new Thread(
+              () -> {
+                try {
+                  probe.run();
+                } catch (StagewriteException e) {
+                  recordFailure();
+                } finally {
+                  probedAtNanos = System.nanoTime();
+                  isProbing.set(false);
+                }
+              },
+              "s3-probe");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  void closeConnections() {
+    connections.close();
+  }
+}

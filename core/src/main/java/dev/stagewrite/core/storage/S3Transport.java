@@ -1,0 +1,257 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.S3Call.ResponseReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+
+/**
+ * Sends calls, with retries, to the endpoints that currently answer quickly. The SDK provides
+ * credentials, signatures and AWS's endpoint rules; its request pipeline is bypassed for its CPU
+ * cost (journal/s3-client.md).
+ */
+final class S3Transport implements AutoCloseable {
+  static final int BUFFER_BYTES = 128 << 10;
+  // An endpoint is avoided while its latency exceeds SLOWNESS_FACTOR * best +
+  // SLOWNESS_MARGIN_NANOS.
+  private static final int SLOWNESS_FACTOR = 4;
+  private static final long SLOWNESS_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
+  private final S3Settings settings;
+  private final S3Signer signer;
+  private final RetryPolicy retryPolicy;
+  private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
+  private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  S3Transport(S3Settings settings, Clock clock) {
+    this.settings = settings;
+    signer = new S3Signer(settings, clock);
+    retryPolicy = RetryPolicy.ofTimeout(settings.retryTimeout());
+  }
+
+  /**
+   * Returns what {@code reader} makes of the response, or empty for one of the call's expected
+   * statuses.
+   */
+  <T> Optional<T> sendCall(S3Call call, ResponseReader<T> reader) {
+    List<S3Endpoint> endpoints =
+        endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
+    AtomicInteger timeoutCount = new AtomicInteger();
+    return retryPolicy.retryOn(
+        ErrorCode.STORE_UNAVAILABLE,
+        () -> sendAttempt(chooseEndpoint(endpoints, call.location), call, reader, timeoutCount));
+  }
+
+  private List<S3Endpoint> createEndpoints(String bucket) {
+    Stream<URI> bucketUris =
+        settings.endpoints().isEmpty()
+            ? Stream.of(resolveAwsEndpoint(bucket, settings.region()))
+            : settings.endpoints().stream().map(endpoint -> URI.create(endpoint + "/" + bucket));
+    return bucketUris.map(uri -> new S3Endpoint(uri, settings)).toList();
+  }
+
+  static URI resolveAwsEndpoint(String bucket, String region) {
+    return S3EndpointProvider.defaultProvider()
+        .resolveEndpoint(parameters -> parameters.bucket(bucket).region(Region.of(region)))
+        .join()
+        .endpointUrl()
+        .toUri();
+  }
+
+  /**
+   * Takes the fast endpoints in turn. The others get only background probes, so no caller waits for
+   * them.
+   */
+  private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, Location location) {
+    long[] latencies = endpoints.stream().mapToLong(S3Endpoint::getLatencyNanos).toArray();
+    long limitNanos =
+        SLOWNESS_FACTOR * Arrays.stream(latencies).min().orElseThrow() + SLOWNESS_MARGIN_NANOS;
+    List<S3Endpoint> candidates = new ArrayList<>();
+    for (int index = 0; index < latencies.length; index++) {
+      S3Endpoint endpoint = endpoints.get(index);
+      if (latencies[index] <= limitNanos) {
+        candidates.add(endpoint);
+      } else if (!location.getKey().isEmpty()) {
+        endpoint.startProbe(
+            () ->
+                sendAttempt(
+                    endpoint,
+                    S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+                    (response, body) -> true,
+                    new AtomicInteger()));
+      }
+    }
+    return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
+  }
+
+  private <T> Optional<T> sendAttempt(
+      S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, AtomicInteger timeoutCount) {
+    Instant signedAt = signer.getStoreTime();
+    HttpUriRequestBase request = signer.signCall(call, endpoint.bucketUri, signedAt);
+    Duration timeout = settings.stallTimeout().multipliedBy(1L << Math.min(timeoutCount.get(), 6));
+    long startNanos = System.nanoTime();
+    try (StallTimer timer = new StallTimer(request, timeout)) {
+      Payload payload = call.payload;
+      if (payload != null) {
+        request.setEntity(
+            new EntityTemplate(
+                payload.getSizeBytes(),
+                null,
+                null,
+                output -> {
+                  writePayload(payload, output, timer);
+                  timer.restartTimeout(call.writtenBytes);
+                }));
+      }
+      return endpoint.client.execute(
+          endpoint.host,
+          request,
+          response -> {
+            if (response.getCode() >= 500) {
+              endpoint.recordFailure();
+            } else if (!call.key.isEmpty() && call.writtenBytes <= BUFFER_BYTES) {
+              endpoint.recordLatency(System.nanoTime() - startNanos);
+            }
+            HttpEntity entity = response.getEntity();
+            InputStream body =
+                timer.monitorStream(
+                    entity == null ? InputStream.nullInputStream() : entity.getContent());
+            try {
+              if (response.getCode() / 100 == 2) {
+                return Optional.of(reader.readResponse(response, body));
+              }
+              checkRefusal(call, response, body.readNBytes(MAXIMUM_ERROR_BYTES), signedAt);
+              return Optional.empty();
+            } finally {
+              timer.resumeTimeout();
+            }
+          });
+    } catch (IOException | IllegalStateException e) {
+      // The HTTP client reports some cancellations with an IllegalStateException.
+      if (e instanceof IllegalStateException defect && !request.isCancelled()) {
+        throw defect;
+      }
+      if (Thread.currentThread().isInterrupted()) {
+        throw new StagewriteException(ErrorCode.FAILURE, call + " was interrupted", e);
+      }
+      endpoint.recordFailure();
+      endpoint.closeIdleConnections();
+      if (request.isCancelled()) {
+        timeoutCount.incrementAndGet();
+      }
+      boolean isUntrusted =
+          e instanceof SSLPeerUnverifiedException || e.getCause() instanceof CertificateException;
+      throw new StagewriteException(
+          isUntrusted ? ErrorCode.FAILURE : ErrorCode.STORE_UNAVAILABLE,
+          call
+              + " failed at "
+              + endpoint.host
+              + ": "
+              + (request.isCancelled()
+                  ? "no progress for " + timeout.toMillis() + " ms"
+                  : e.toString())
+              + (isUntrusted ? "; check STAGEWRITE_TLS_CA" : ""),
+          e);
+    }
+  }
+
+  private static void writePayload(Payload payload, OutputStream output, StallTimer timer)
+      throws IOException {
+    byte[] chunk = new byte[(int) Math.min(BUFFER_BYTES, payload.getSizeBytes())];
+    for (ByteBuffer buffer : payload.getBuffers()) {
+      while (buffer.hasRemaining()) {
+        int length = Math.min(chunk.length, buffer.remaining());
+        if (buffer.hasArray()) {
+          output.write(buffer.array(), buffer.arrayOffset() + buffer.position(), length);
+        } else {
+          buffer.get(buffer.position(), chunk, 0, length);
+          output.write(chunk, 0, length);
+        }
+        buffer.position(buffer.position() + length);
+        timer.recordProgress(length);
+      }
+    }
+  }
+
+  /** Throws unless the error response has a status that the call expects. */
+  private void checkRefusal(
+      S3Call call, ClassicHttpResponse response, byte[] body, Instant signedAt) {
+    int status = response.getCode();
+    S3Xml.ErrorDocument error = S3Xml.parseError(body);
+    if (error.code().equals("NoSuchBucket")) {
+      throw StagewriteException.ofInvalidInput(
+          "Bucket '%s' does not exist", call.location.getBucket());
+    }
+    boolean isSkewed = (status == 400 || status == 403) && signer.correctClock(response, signedAt);
+    if (call.expectedStatuses.contains(status)
+        && !isSkewed
+        && !error.code().equals("NoSuchUpload")) {
+      return;
+    }
+    if (error.code().equals("NoSuchUpload") && call.method.equals("DELETE")) {
+      return;
+    }
+    boolean isRetryable =
+        isSkewed
+            || status == 408
+            || status == 409
+            || status == 429
+            || (status >= 500 && status != 501 && status != 507)
+            || error.code().equals("RequestTimeout");
+    Header region = response.getFirstHeader("x-amz-bucket-region");
+    String advice = "";
+    if (region != null && !region.getValue().equals(settings.region())) {
+      advice = "; set AWS_REGION=" + region.getValue();
+    } else if (status == 403 && error.code().isEmpty()) {
+      advice = "; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their permissions";
+    } else if ((status == 400 || status == 501)
+        && error.message().toLowerCase(Locale.ROOT).contains("checksum")) {
+      advice = "; if the store does not support checksum headers, set STAGEWRITE_S3_CHECKSUM=md5";
+    }
+    throw new StagewriteException(
+        isRetryable ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE,
+        (call
+                    + " failed with HTTP "
+                    + status
+                    + " "
+                    + error.code()
+                    + (error.message().isEmpty() ? "" : ": " + error.message()))
+                .strip()
+            + advice,
+        null);
+  }
+
+  @Override
+  public void close() {
+    endpointsByBucket
+        .values()
+        .forEach(endpoints -> endpoints.forEach(S3Endpoint::closeConnections));
+  }
+}

@@ -1,0 +1,205 @@
+package dev.stagewrite.core.storage;
+
+import static dev.stagewrite.core.storage.ObjectStoreContract.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.stagewrite.core.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The S3 client against a stub that deviates from S3 in the ways that other stores do. */
+class UnusualStoreTest {
+  private static final Location OBJECT = Location.of("bucket", "table/object");
+  private static final Payload PAYLOAD = Payload.of(new byte[] {1});
+  private final Map<String, String> variables =
+      new HashMap<>(Map.of("AWS_ACCESS_KEY_ID", "key", "AWS_SECRET_ACCESS_KEY", "secret"));
+  private final Set<String> paths = ConcurrentHashMap.newKeySet();
+  private volatile Function<HttpExchange, String> responder = this::answerLikeS3;
+  private HttpServer server;
+
+  /** A responder returns the status, a space and the body. */
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          String response = responder.apply(exchange);
+          byte[] body = response.substring(4).getBytes(UTF_8);
+          exchange.getResponseHeaders().add("ETag", "\"1\"");
+          exchange.sendResponseHeaders(
+              Integer.parseInt(response.substring(0, 3)), body.length == 0 ? -1 : body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    variables.put("AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getAddress().getPort() + "/");
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  /** Enforces conditions, and denies deletes. */
+  private String answerLikeS3(HttpExchange exchange) {
+    if (exchange.getRequestMethod().equals("POST")) {
+      return "403 <Error><Code>AccessDenied</Code></Error>";
+    }
+    if (hasHeader(exchange, "If-Match")) {
+      return paths.contains(exchange.getRequestURI().getPath()) ? "412 " : "404 ";
+    }
+    return !paths.add(exchange.getRequestURI().getPath()) && hasHeader(exchange, "If-None-Match")
+        ? "412 "
+        : "200 ";
+  }
+
+  private static boolean hasHeader(HttpExchange exchange, String name) {
+    return exchange.getRequestHeaders().containsKey(name);
+  }
+
+  private ObjectStore createStore() {
+    return ObjectStores.fromVariables(variables);
+  }
+
+  private Optional<String> createObject() {
+    return createStore().putObject(OBJECT, PAYLOAD, WriteCondition.IF_ABSENT);
+  }
+
+  @Test
+  void writesWithoutPermissionToDelete() {
+    assertThat(createObject()).isPresent();
+  }
+
+  @Test
+  void refusesStoreThatIgnoresCondition() {
+    Map<String, Predicate<HttpExchange>> defects =
+        Map.of(
+            "If-Match on a missing key",
+                exchange ->
+                    hasHeader(exchange, "If-Match")
+                        && !paths.contains(exchange.getRequestURI().getPath()),
+            "If-Match with a different ETag",
+                exchange ->
+                    hasHeader(exchange, "If-Match")
+                        && paths.contains(exchange.getRequestURI().getPath()),
+            "If-None-Match on an existing key",
+                exchange ->
+                    hasHeader(exchange, "If-None-Match")
+                        && paths.contains(exchange.getRequestURI().getPath()));
+    defects.forEach(
+        (description, isIgnored) -> {
+          responder = exchange -> isIgnored.test(exchange) ? "200 " : answerLikeS3(exchange);
+          assertFailure(ErrorCode.INVALID_INPUT, description, this::createObject);
+        });
+    assertThat(paths).allMatch(path -> path.contains(".probe-"));
+  }
+
+  @Test
+  void repeatsCheckWhoseProbeWasDeleted() {
+    AtomicInteger requestCount = new AtomicInteger();
+    responder =
+        exchange -> {
+          if (requestCount.incrementAndGet() == 3) {
+            paths.clear();
+          }
+          return answerLikeS3(exchange);
+        };
+    assertThat(createObject()).isPresent();
+  }
+
+  @Test
+  void usesMd5ForStoreThatRefusesChecksumHeaders() {
+    responder =
+        exchange ->
+            hasHeader(exchange, "x-amz-checksum-crc32c") || !hasHeader(exchange, "Content-MD5")
+                ? "400 <Error><Code>InvalidArgument</Code><Message>Unsupported header x-amz-checksum-crc32c</Message></Error>"
+                : answerLikeS3(exchange);
+    assertFailure(ErrorCode.FAILURE, "STAGEWRITE_S3_CHECKSUM=md5", this::createObject);
+    variables.put("STAGEWRITE_S3_CHECKSUM", "md5");
+    assertThat(createObject()).isPresent();
+  }
+
+  @Test
+  void detectsIgnoredRangeAndIfMatch() {
+    responder = exchange -> "200 abcd";
+    assertThat(createStore().readBytes(OBJECT, "\"1\"", 0, 4)).asString(UTF_8).isEqualTo("abcd");
+    assertFailure(
+        ErrorCode.OBJECT_CHANGED, "object", () -> createStore().readBytes(OBJECT, null, 1, 4));
+    assertFailure(
+        ErrorCode.OBJECT_CHANGED, "object", () -> createStore().readBytes(OBJECT, "\"2\"", 0, 4));
+  }
+
+  @Test
+  void retriesErrorDocumentWithStatus200AndKeepsUnencodedKeys() {
+    Iterator<String> responses =
+        List.of(
+                "200 <Error><Code>InternalError</Code></Error>",
+                "502 Bad Gateway",
+                "200 <ListBucketResult><Contents><Key>a+%20</Key><Size>1</Size></Contents></ListBucketResult>")
+            .iterator();
+    responder = exchange -> responses.next();
+    assertThat(createStore().listPage(OBJECT, ObjectStore.Depth.DESCENDANTS, null).objects())
+        .extracting(object -> object.location().getKey())
+        .containsExactly("a+%20");
+  }
+
+  @Test
+  void usesConfiguredStalenessOfUnknownStore() {
+    assertThat(createStore().getListingStaleness(OBJECT)).hasSeconds(10);
+    variables.put("STAGEWRITE_S3_LISTING_STALENESS_MS", "250");
+    assertThat(createStore().getListingStaleness(OBJECT)).hasMillis(250);
+  }
+
+  @Test
+  void namesInvalidSettings() {
+    Map.of(
+            "STAGEWRITE_S3_ENDPOINTS",
+            "host:9000",
+            "STAGEWRITE_S3_CHECKSUM",
+            "sha",
+            "STAGEWRITE_S3_LISTING_STALENESS_MS",
+            "-1")
+        .forEach(
+            (name, value) ->
+                assertFailure(
+                    ErrorCode.INVALID_INPUT,
+                    value,
+                    () ->
+                        S3Settings.fromVariables(
+                            Map.of(
+                                name,
+                                value,
+                                "AWS_ACCESS_KEY_ID",
+                                "key",
+                                "AWS_SECRET_ACCESS_KEY",
+                                "secret"))));
+  }
+
+  /** Evaluates the SDK's rules only; no request is sent. */
+  @Test
+  void resolvesAwsEndpoints() {
+    assertThat(S3Transport.resolveAwsEndpoint("plain", "eu-west-1"))
+        .hasToString("https://plain.s3.eu-west-1.amazonaws.com");
+    assertThat(S3Transport.resolveAwsEndpoint("with.dot", "eu-west-1"))
+        .hasToString("https://s3.eu-west-1.amazonaws.com/with.dot");
+  }
+}
