@@ -1,27 +1,52 @@
 package dev.stagewrite.query.engine;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A DuckDB instance that can reach only its own scratch directory. Not thread-safe. */
+/**
+ * A DuckDB instance that can reach only its scratch directory and the fetched inputs. Only {@link
+ * #cancel} and {@link #isCancelled} are thread-safe.
+ */
 public final class Engine implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Engine.class);
+  private static final String NATIVE_CLASS_NAME = "org.duckdb.DuckDBNative";
+  // DuckDB reports the class of an error only as a prefix of its message.
+  private static final Pattern INVALID_INPUT_PATTERN =
+      Pattern.compile(
+          "^(Binder|Parser|Catalog|Conversion|Invalid Input|Invalid type|Mismatch Type|Out of Range|Decimal|Permission|Not implemented) Error");
+  private static final Executor INTERRUPT_EXECUTOR =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private final ScratchSpace scratchSpace;
   private final Path directory;
-  private final Connection connection;
+  private final DuckDBConnection connection;
+  private volatile boolean isCancelled;
+  private boolean isClosed;
 
   /** Converts the current row of a result. */
   @FunctionalInterface
@@ -30,36 +55,74 @@ public final class Engine implements AutoCloseable {
     T mapRow(ResultSet row) throws SQLException;
   }
 
-  /** Starts an instance with a new scratch directory below {@code scratchRoot}. */
+  /** Starts an instance with the default settings for {@code threadCount} threads. */
   public Engine(Path scratchRoot, int threadCount) {
+    this(EngineSettings.of(scratchRoot, threadCount));
+  }
+
+  /** Starts an instance with a new scratch directory. */
+  public Engine(EngineSettings settings) {
+    scratchSpace = ScratchSpace.open(settings.scratchRoot());
     try {
-      directory =
-          Files.createTempDirectory(Files.createDirectories(scratchRoot), "stagewrite-")
-              .toRealPath();
-      Properties properties = new Properties();
-      properties.putAll(
-          Map.of(
-              "threads",
-              String.valueOf(threadCount),
-              "async_threads",
-              "0",
-              "enable_external_file_cache",
-              "false",
-              "autoinstall_known_extensions",
-              "false",
-              "autoload_known_extensions",
-              "false",
-              "temp_directory",
-              directory.resolve("spill").toString()));
-      connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+      directory = scratchSpace.createDirectory();
+      connection =
+          (DuckDBConnection)
+              new DuckDBDriver().connect("jdbc:duckdb:", createProperties(settings, directory));
     } catch (IOException | SQLException e) {
+      scratchSpace.close();
       throw new StagewriteException(
-          ErrorCode.FAILURE, "Cannot start DuckDB in " + scratchRoot + ": " + e, e);
+          ErrorCode.FAILURE, "Cannot start DuckDB in " + settings.scratchRoot() + ": " + e, e);
     }
-    execute(
-        "SET TimeZone = 'UTC'; SET allowed_directories = "
-            + Sql.quoteList(List.of(directory))
-            + "; SET enable_external_access = false; SET lock_configuration = true");
+    List<Path> allowedDirectories = new ArrayList<>(scratchSpace.listInputDirectories());
+    allowedDirectories.add(directory);
+    try {
+      // The calendar would otherwise follow the machine's locale.
+      execute(
+          "SET TimeZone = "
+              + Sql.quoteLiteral(settings.timeZone())
+              + "; SET Calendar = 'gregorian'; SET allowed_directories = "
+              + Sql.quoteList(allowedDirectories)
+              + "; SET allowed_configs = ['delim_join_as_cte']; SET enable_external_access = false; SET lock_configuration = true");
+    } catch (StagewriteException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static Properties createProperties(EngineSettings settings, Path directory) {
+    long spillLimitBytes =
+        Objects.requireNonNullElse(
+            settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
+    Properties properties = new Properties();
+    properties.setProperty("threads", String.valueOf(settings.threadCount()));
+    properties.setProperty("pin_threads", "off");
+    properties.setProperty("async_threads", "0");
+    properties.setProperty("memory_limit", settings.memoryLimitBytes() + "B");
+    properties.setProperty("temp_directory", directory.resolve("spill").toString());
+    properties.setProperty("max_temp_directory_size", spillLimitBytes + "B");
+    // Input files are rewritten in place for each batch, so their content must never be cached.
+    properties.setProperty("enable_external_file_cache", "false");
+    properties.setProperty("partitioned_write_max_open_files", "1100");
+    properties.setProperty("autoinstall_known_extensions", "false");
+    properties.setProperty("autoload_known_extensions", "false");
+    return properties;
+  }
+
+  /**
+   * Starts loading DuckDB's native library in the background, so that the first engine starts
+   * sooner.
+   */
+  public static void preloadLibrary() {
+    Parallelism.createThreadFactory("stagewrite-preload")
+        .newThread(
+            () -> {
+              try {
+                Class.forName(NATIVE_CLASS_NAME);
+              } catch (ClassNotFoundException | LinkageError e) {
+                LOGGER.warn("Cannot load DuckDB's native library", e);
+              }
+            })
+        .start();
   }
 
   /** Returns the default parent of scratch directories. */
@@ -67,23 +130,48 @@ public final class Engine implements AutoCloseable {
     return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
-  /** Returns the only directory that SQL can read and write. */
+  /** Returns this engine's own directory, which SQL can read and write. */
   public Path getDirectory() {
     return directory;
   }
 
+  /**
+   * Returns the connection, whose results are streamed. Convert its errors with {@link
+   * #toException}.
+   */
+  public DuckDBConnection getConnection() {
+    if (isCancelled) {
+      throw StagewriteException.of(ErrorCode.FAILURE, "The query was cancelled");
+    }
+    return connection;
+  }
+
+  /**
+   * Converts a DuckDB error. One that the SQL or the data causes, so that a retry cannot help, is
+   * invalid input.
+   */
+  public static StagewriteException toException(SQLException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return new StagewriteException(
+        INVALID_INPUT_PATTERN.matcher(message).lookingAt()
+            ? ErrorCode.INVALID_INPUT
+            : ErrorCode.FAILURE,
+        message,
+        failure);
+  }
+
   /** Runs statements that return no rows. */
   public void execute(String sql) {
-    try (Statement statement = connection.createStatement()) {
+    try (Statement statement = getConnection().createStatement()) {
       statement.execute(sql);
     } catch (SQLException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, String.valueOf(e.getMessage()), e);
+      throw toException(e);
     }
   }
 
   /** Runs a query and returns all of its rows. */
   public <T> List<T> query(String sql, RowMapper<T> mapper) {
-    try (Statement statement = connection.createStatement();
+    try (Statement statement = getConnection().createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       List<T> rows = new ArrayList<>();
       while (result.next()) {
@@ -91,13 +179,46 @@ public final class Engine implements AutoCloseable {
       }
       return rows;
     } catch (SQLException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, String.valueOf(e.getMessage()), e);
+      throw toException(e);
     }
   }
 
   /** Returns the columns of a query without running it. */
   public List<Column> describeQuery(String sql) {
     return query("DESCRIBE " + sql, row -> new Column(row.getString(1), row.getString(2)));
+  }
+
+  /** Fails the running query and every later one. A cancelled engine can only be closed. */
+  public synchronized void cancel() {
+    if (!isCancelled) {
+      isCancelled = true;
+      interruptUntilClosed();
+    }
+  }
+
+  public boolean isCancelled() {
+    return isCancelled;
+  }
+
+  // DuckDB clears the interrupt when a query starts, so one interrupt could be lost.
+  private synchronized void interruptUntilClosed() {
+    if (isClosed) {
+      return;
+    }
+    try {
+      // The public Statement.cancel() does nothing while a streamed result is being read, and the
+      // reader holds the connection's lock. This monitor keeps the native connection alive instead.
+      Field reference = DuckDBConnection.class.getDeclaredField("connRef");
+      Method interrupt =
+          Class.forName(NATIVE_CLASS_NAME)
+              .getDeclaredMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
+      reference.setAccessible(true);
+      interrupt.setAccessible(true);
+      interrupt.invoke(null, reference.get(connection));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot call duckdb_jdbc_interrupt", e);
+    }
+    INTERRUPT_EXECUTOR.execute(this::interruptUntilClosed);
   }
 
   /** Deletes a file or a directory tree, if it exists. */
@@ -113,12 +234,17 @@ public final class Engine implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+    }
+    try (scratchSpace) {
       connection.close();
-    } catch (SQLException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, "Cannot close DuckDB: " + e.getMessage(), e);
-    } finally {
       deleteRecursively(directory);
+    } catch (SQLException e) {
+      throw toException(e);
     }
   }
 }

@@ -1,0 +1,180 @@
+package dev.stagewrite.query.engine;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A reference to this process's private directory below a scratch root. The directory exists while
+ * a reference is open. A file lock beside it tells other processes that its owner is alive; they
+ * delete a directory whose lock is free.
+ */
+public final class ScratchSpace implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScratchSpace.class);
+  private static final String PREFIX = "stagewrite-scratch-";
+  private static final String LOCK_SUFFIX = ".lock";
+  private static final String PROCESS_NAME = PREFIX + UUID.randomUUID();
+  private static final String INPUT_DIRECTORY_NAME = "inputs";
+  private static final Path MEMORY_ROOT = Path.of("/dev/shm");
+  private static final Map<Path, ScratchSpace> OPEN_SPACES = new HashMap<>();
+
+  static {
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(ScratchSpace::deleteAll, "stagewrite-scratch-cleanup"));
+  }
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private int referenceCount;
+
+  private ScratchSpace(Path directory) throws IOException {
+    this.directory = directory;
+    lockChannel = lockFile(getLockPath(directory));
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** Opens a reference, which must be closed exactly once. */
+  public static ScratchSpace open(Path root) {
+    synchronized (OPEN_SPACES) {
+      try {
+        Path realRoot =
+            (Files.isDirectory(root) ? root : Files.createDirectories(root)).toRealPath();
+        Path directory = realRoot.resolve(PROCESS_NAME);
+        ScratchSpace space = OPEN_SPACES.get(directory);
+        if (space == null) {
+          deleteAbandonedDirectories(realRoot);
+          space = new ScratchSpace(directory);
+          OPEN_SPACES.put(directory, space);
+        }
+        space.referenceCount++;
+        return space;
+      } catch (IOException e) {
+        throw new StagewriteException(
+            ErrorCode.FAILURE, "Cannot create a scratch directory in " + root + ": " + e, e);
+      }
+    }
+  }
+
+  /** Returns the root of the memory file system, if this machine has a writable one. */
+  public static Optional<Path> findMemoryRoot() {
+    try {
+      return Files.isWritable(MEMORY_ROOT)
+          ? Optional.of(MEMORY_ROOT.toRealPath())
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the directories in which fetched inputs may lie, on this root and in memory. */
+  List<Path> listInputDirectories() {
+    return Stream.concat(
+            Stream.of(directory), findMemoryRoot().map(root -> root.resolve(PROCESS_NAME)).stream())
+        .map(parent -> parent.resolve(INPUT_DIRECTORY_NAME))
+        .toList();
+  }
+
+  /** Creates a new empty directory. */
+  public Path createDirectory() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(directory), "engine-");
+  }
+
+  /** Creates a new empty file that every engine on this root can read. */
+  public Path createInputFile() throws IOException {
+    return Files.createTempFile(
+        Files.createDirectories(directory.resolve(INPUT_DIRECTORY_NAME)), "input-", ".parquet");
+  }
+
+  @Override
+  public void close() {
+    synchronized (OPEN_SPACES) {
+      if (--referenceCount == 0) {
+        OPEN_SPACES.remove(directory);
+        deleteSelf();
+      }
+    }
+  }
+
+  private void deleteSelf() {
+    try (lockChannel) {
+      deleteDirectory(directory);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("Cannot delete scratch directory {}; the next process will", directory, e);
+    }
+  }
+
+  private static void deleteAll() {
+    synchronized (OPEN_SPACES) {
+      OPEN_SPACES.values().forEach(ScratchSpace::deleteSelf);
+    }
+  }
+
+  private static FileChannel lockFile(Path lockPath) throws IOException {
+    while (true) {
+      FileChannel channel =
+          FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      channel.lock();
+      // Another process may have found the file before it was locked, and deleted it.
+      if (Files.exists(lockPath)) {
+        return channel;
+      }
+      channel.close();
+    }
+  }
+
+  private static void deleteAbandonedDirectories(Path root) throws IOException {
+    try (DirectoryStream<Path> lockPaths =
+        Files.newDirectoryStream(root, PREFIX + "*" + LOCK_SUFFIX)) {
+      for (Path lockPath : lockPaths) {
+        String lockName = lockPath.getFileName().toString();
+        String name = lockName.substring(0, lockName.length() - LOCK_SUFFIX.length());
+        if (name.equals(PROCESS_NAME)) {
+          continue;
+        }
+        try (FileChannel channel =
+            FileChannel.open(
+                lockPath,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS)) {
+          if (channel.tryLock() != null) {
+            deleteDirectory(root.resolve(name));
+          }
+        } catch (IOException | UncheckedIOException | OverlappingFileLockException e) {
+          LOGGER.debug(
+              "Skipping scratch directory {}, which is another user's or is being deleted",
+              name,
+              e);
+        }
+      }
+    }
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    Engine.deleteRecursively(directory);
+    Files.deleteIfExists(getLockPath(directory));
+  }
+
+  private static Path getLockPath(Path directory) {
+    return Path.of(directory + LOCK_SUFFIX);
+  }
+}
