@@ -90,4 +90,9 @@ public record Parallelism(Executor executor, int limit) {
     forEachIndex(items.size(), index -> results.set(index, function.apply(items.get(index))));
     return results;
   }
+
+  /** Returns an instance whose limit is at most {@code maximum}. */
+  public Parallelism limitTo(int maximum) {
+    return withLimit(Math.min(limit, maximum));
+  }
 }

@@ -1,19 +1,29 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Intervals;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,11 +38,28 @@ import org.slf4j.LoggerFactory;
 public final class Committer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
   private static final int REPORTED_INTERVAL_LIMIT = 20;
+
+  /**
+   * Batches that {@link #recoverStartedRanges} reads of each range to see whether it has started.
+   */
+  private static final int SAMPLE_COUNT = 4;
+
+  /** The number of missing batches that is cheap to read whole. */
+  private static final int FULL_READ_LIMIT = 4096;
+
+  /** With this few batches missing, the prepared base is kept fresh. */
+  private static final int REFRESH_MISSING_COUNT = 1000;
+
+  private static final long REFRESH_INTERVAL_MILLIS = 1000;
+
   private final Job job;
   private final Table table;
   private final JobStateMachine stateMachine;
   private final FragmentCollector collector;
+  private final StagingReader reader;
   private final IntFunction<@Nullable String> generationOfIndex;
+  private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
+  private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -48,23 +75,134 @@ public final class Committer {
     this.table = job.getTable();
     this.stateMachine = job.getStateMachine();
     this.collector = new FragmentCollector(job);
+    this.reader = new StagingReader(job);
     this.generationOfIndex = generationOfIndex;
   }
 
   /**
-   * Checks and adds a record that was written to or read from the store. A repeated batch is
-   * ignored.
+   * Adds a record that was written to or read from the store, and checks its files. A repeated
+   * batch is ignored. The last batch's check, and any that failed, are left to the commit.
    */
   public void addFragment(Fragment fragment) {
-    collector.addFragment(fragment);
+    collectFragment(fragment);
+    long refreshMillis = nextRefreshMillis.get();
+    long nowMillis = table.getEnvironment().clock().millis();
+    boolean isDue =
+        refreshMillis == Long.MIN_VALUE
+            || (collector.getMissingCount() <= REFRESH_MISSING_COUNT && nowMillis >= refreshMillis);
+    if (isDue
+        && !isComplete()
+        && nextRefreshMillis.compareAndSet(refreshMillis, nowMillis + REFRESH_INTERVAL_MILLIS)) {
+      table.getEnvironment().parallelism().executor().execute(this::prepareCommit);
+    }
   }
 
-  /** Reads what is already staged: range records first, then the other records by key. */
-  public void recoverProgress() {
-    if (!collector.isComplete()) {
-      collector.recoverRanges();
-      collector.recoverFragments(generationOfIndex);
+  /**
+   * Reads ahead what the commit builds on, and rehearses its encoding so that the classes are
+   * loaded. It writes nothing and ignores failures. {@link #addFragment} calls it in the
+   * background; a job of few batches gains from an earlier call.
+   */
+  public void prepareCommit() {
+    try {
+      JobStateMachine.Observation observation = stateMachine.readState();
+      if (observation.state().status() == JobState.Status.OPEN
+          && observation.state().planId().equals(job.getPlanId())) {
+        CommitBase base = CommitBase.read(job, observation, table.findHead().orElse(null));
+        if (preparedBase.getAndSet(base) == null) {
+          ManifestDescriptor manifest =
+              new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
+          VersionBuilder.Candidate candidate =
+              VersionBuilder.buildVersion(
+                  job,
+                  List.of(new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of())),
+                  base,
+                  base.getVersion());
+          Json.encodeRecord(observation.state().toCommitting(candidate.update()));
+        }
+      }
+    } catch (StagewriteException e) {
+      LOGGER.debug("job={} was not prepared: {}", job.getId(), e.getMessage());
     }
+  }
+
+  /** Reads all that is staged: range records first, then the other records by key. */
+  public void recoverProgress() {
+    recoverRanges();
+    recoverFragments(getMissingIndexes());
+  }
+
+  /**
+   * Reads the range records, and the fragment records of each range in which a sample of batches
+   * has any. It avoids one request for each batch that never ran, and may therefore leave a staged
+   * batch in {@link #getMissingIndexes}.
+   */
+  public void recoverStartedRanges() {
+    recoverRanges();
+    BitSet indexes = getMissingIndexes();
+    if (indexes.cardinality() > FULL_READ_LIMIT) {
+      int rangeSize = job.getPlan().rangeSize();
+      BitSet samples = new BitSet();
+      for (int rangeIndex : collector.getUnfinishedRangeIndexes()) {
+        IntStream.range(0, SAMPLE_COUNT)
+            .forEach(
+                sample ->
+                    samples.set(
+                        rangeIndex * rangeSize
+                            + sample * sample * (rangeSize / (SAMPLE_COUNT * SAMPLE_COUNT))));
+      }
+      samples.and(indexes);
+      recoverFragments(samples);
+      BitSet missingIndexes = getMissingIndexes();
+      samples.andNot(missingIndexes);
+      indexes.clear();
+      // The following range is read as well, because it may have started with other batches than
+      // the sampled ones.
+      samples.stream()
+          .map(index -> index - index % rangeSize)
+          .forEach(
+              first ->
+                  indexes.set(
+                      first, (int) Math.min(job.getPlan().batchCount(), first + 2L * rangeSize)));
+      indexes.and(missingIndexes);
+    }
+    recoverFragments(indexes);
+  }
+
+  /** Returns the totals of the records that this committer has. It sends no request. */
+  public StagedTotals getStagedTotals() {
+    return collector.getTotals();
+  }
+
+  /**
+   * Returns the files that a commit would add to the table.
+   *
+   * @throws StagewriteException FRAGMENTS_MISSING unless every batch is staged
+   */
+  public List<PublishableFile> listStagedFiles() {
+    List<RangeRecord> ranges = recoverAllRanges();
+    StagingReader.getWideParallelism(job).forEach(collector.getPendingRequests(), Runnable::run);
+    return table
+        .getEnvironment()
+        .parallelism()
+        .map(
+            ranges.stream().flatMap(range -> range.manifests().stream()).toList(),
+            manifest -> {
+              List<PublishableFile> files = new ArrayList<>();
+              SnapshotFiles.forEachLiveFile(
+                  manifest.assignSnapshot(0, 0),
+                  table.getStore().readObject(manifest.location()),
+                  job.getSpec(),
+                  file ->
+                      files.add(
+                          new PublishableFile(
+                              new Location(file.location()),
+                              file.fileSizeInBytes(),
+                              file.recordCount())));
+              return files;
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the batches for which this committer has no record. It sends no request. */
@@ -74,38 +212,77 @@ public final class Committer {
 
   /** Returns whether this committer has every record. It sends no request. */
   public boolean isComplete() {
-    return collector.isComplete();
+    return collector.getMissingCount() == 0;
   }
 
-  /** Commits on the base version of the plan, as {@link #commitJob(long)} does. */
+  /** Commits on the base version of the plan, as {@link #commitJob(long, Consumer)} does. */
   public CommitResult commitJob() {
     return commitJob(job.getPlan().baseVersion());
+  }
+
+  /** Commits on {@code baseVersion}, as {@link #commitJob(long, Consumer)} does. */
+  public CommitResult commitJob(long baseVersion) {
+    return commitJob(baseVersion, result -> {});
   }
 
   /**
    * Publishes the job, or returns the version that it already has. Idempotent.
    *
+   * @param baseVersion the version whose data the caller accepts to replace
+   * @param onVisible called once before a normal return, as soon as the version is known to be
+   *     visible
    * @throws StagewriteException FRAGMENTS_MISSING or CONFLICT, after which the job is OPEN;
    *     JOB_ABORTED; or OUTCOME_UNKNOWN, which another call resolves. Nothing is ever deleted.
    */
-  public CommitResult commitJob(long baseVersion) {
-    while (true) {
-      JobStateMachine.Observation observation = callWithUnknownOutcome(stateMachine::resolveState);
+  public CommitResult commitJob(long baseVersion, Consumer<CommitResult> onVisible) {
+    for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
+      JobStateMachine.Observation observation =
+          prepared != null
+              ? prepared.openState()
+              : callWithUnknownOutcome(stateMachine::resolveState);
       if (observation.state().hasEnded()) {
-        return getOutcome(job.getId(), observation.state());
+        CommitResult result = getOutcome(job.getId(), observation.state());
+        onVisible.accept(result);
+        return result;
+      }
+      if (!observation.state().planId().equals(job.getPlanId())) {
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT,
+            "Commit of job '%s' refused: a later run replaced its plan %s",
+            job.getId(),
+            job.getPlanId());
       }
       VersionBuilder.Candidate candidate;
       try {
-        candidate = writeCandidate(baseVersion);
+        List<RangeRecord> ranges = recoverAllRanges();
+        candidate =
+            prepared != null
+                ? writeCandidate(ranges, prepared, baseVersion)
+                : table.callWithHead(
+                    head ->
+                        writeCandidate(
+                            ranges,
+                            CommitBase.read(job, observation, head.orElse(null)),
+                            baseVersion));
       } catch (StagewriteException e) {
-        // A refusal stands only if no other committer acted meanwhile: its commit looks like a
+        // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
+        // its commit looks like a
         // conflict, and the cleanup after it looks like missing records.
-        if (callWithUnknownOutcome(stateMachine::readState).etag().equals(observation.etag())) {
+        if (prepared == null
+            && callWithUnknownOutcome(stateMachine::readState).etag().equals(observation.etag())) {
           throw e;
         }
         continue;
       }
-      if (callWithUnknownOutcome(() -> publishCandidate(observation, candidate))) {
+      Optional<JobStateMachine.Observation> intentState =
+          callWithUnknownOutcome(
+              () ->
+                  stateMachine
+                      .writeState(observation, observation.state().toCommitting(candidate.update()))
+                      .filter(written -> table.applyUpdate(candidate.update())));
+      if (intentState.isPresent()) {
+        onVisible.accept(candidate.result());
+        recordResult(intentState.get(), candidate.result());
         return candidate.result();
       }
     }
@@ -121,10 +298,27 @@ public final class Committer {
     return result;
   }
 
-  private VersionBuilder.Candidate writeCandidate(long baseVersion) {
-    recoverProgress();
-    if (!collector.isComplete()) {
-      BitSet missingIndexes = collector.getMissingIndexes();
+  private void collectFragment(Fragment fragment) {
+    job.checkFragment(fragment, generationOfIndex);
+    collector.addFragment(fragment);
+  }
+
+  private void recoverRanges() {
+    if (job.getPlan().isDeterministic()) {
+      reader.readRanges(collector.getUnfinishedRangeIndexes(), collector::adoptRange);
+    }
+  }
+
+  private void recoverFragments(BitSet indexes) {
+    reader.readFragments(indexes.stream().toArray(), generationOfIndex, this::collectFragment);
+  }
+
+  private List<RangeRecord> recoverAllRanges() {
+    if (!isComplete()) {
+      recoverProgress();
+    }
+    BitSet missingIndexes = getMissingIndexes();
+    if (!missingIndexes.isEmpty()) {
       throw StagewriteException.of(
           ErrorCode.FRAGMENTS_MISSING,
           "Commit of job '%s' refused: %d of %d batches are not staged: %s",
@@ -133,38 +327,32 @@ public final class Committer {
           job.getPlan().batchCount(),
           formatIndexes(missingIndexes));
     }
-    TableHead head = table.findHead().orElse(null);
-    ConflictChecker.checkConflicts(job, baseVersion, head);
+    return collector.getRecords();
+  }
+
+  /** Returns once the store has acknowledged every file that the candidate references. */
+  private VersionBuilder.Candidate writeCandidate(
+      List<RangeRecord> ranges, CommitBase base, long baseVersion) {
     VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, collector.getFinishedRanges(), head);
-    table
-        .getEnvironment()
-        .parallelism()
-        .forEach(
-            List.copyOf(candidate.files().entrySet()),
-            file -> table.writeFile(file.getKey(), file.getValue()));
+        VersionBuilder.buildVersion(job, ranges, base, baseVersion);
+    List<Runnable> requests = new ArrayList<>();
+    candidate
+        .files()
+        .forEach((location, content) -> requests.add(() -> table.writeFile(location, content)));
+    requests.addAll(collector.getPendingRequests());
+    StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
     return candidate;
   }
 
-  /** Returns false if the outcome must be read from the state. */
-  private boolean publishCandidate(
-      JobStateMachine.Observation openState, VersionBuilder.Candidate candidate) {
-    JobStateMachine.Observation intentState =
-        stateMachine
-            .writeState(openState, openState.state().toCommitting(candidate.update()))
-            .orElse(null);
-    if (intentState == null || !table.applyUpdate(candidate.update())) {
-      return false;
-    }
+  private void recordResult(JobStateMachine.Observation intentState, CommitResult result) {
     try {
-      stateMachine.writeState(intentState, intentState.state().toCommitted(candidate.result()));
+      stateMachine.writeState(intentState, intentState.state().toCommitted(result));
     } catch (StagewriteException e) {
       LOGGER.warn(
           "job={} is published; the next reader of its state records that: {}",
           job.getId(),
           e.getMessage());
     }
-    return true;
   }
 
   private <T> T callWithUnknownOutcome(Supplier<T> step) {
@@ -182,17 +370,6 @@ public final class Committer {
 
   /** Formats indexes as intervals, such as {@code 0-3, 7}. */
   public static String formatIndexes(BitSet indexes) {
-    List<String> intervals = new ArrayList<>();
-    for (int first = indexes.nextSetBit(0);
-        first >= 0;
-        first = indexes.nextSetBit(indexes.nextClearBit(first))) {
-      if (intervals.size() == REPORTED_INTERVAL_LIMIT) {
-        intervals.add("...");
-        break;
-      }
-      int last = indexes.nextClearBit(first) - 1;
-      intervals.add(first == last ? String.valueOf(first) : first + "-" + last);
-    }
-    return String.join(", ", intervals);
+    return Intervals.formatIndexes(indexes, REPORTED_INTERVAL_LIMIT);
   }
 }

@@ -1,7 +1,16 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.table.ManifestDescriptor;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The finished manifests of one range of batches. Create-only. */
-record RangeRecord(List<ManifestDescriptor> manifests, long dataSizeBytes) {}
+/**
+ * The finished manifests of one range of batches. Create-only.
+ *
+ * @param partitions the partitions of the files; filled only for a partition overwrite
+ */
+record RangeRecord(
+    List<ManifestDescriptor> manifests,
+    StagedTotals totals,
+    List<List<@Nullable ByteBuffer>> partitions) {}

@@ -1,5 +1,6 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
@@ -10,86 +11,129 @@ import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the manifest list and the metadata file that would publish a job. It writes nothing. */
+/**
+ * Checks a job against a base, and encodes the manifest list and the metadata file that would
+ * publish it there.
+ */
 final class VersionBuilder {
   /** The files to write, and the pointer update that publishes them. */
   record Candidate(Map<Location, byte[]> files, PointerUpdate update, CommitResult result) {}
 
   private VersionBuilder() {}
 
-  static Candidate buildVersion(Job job, List<EncodedRange> ranges, @Nullable TableHead head) {
+  /**
+   * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a partition
+   * overwrite.
+   */
+  static Candidate buildVersion(
+      Job job, List<RangeRecord> ranges, CommitBase base, long baseVersion) {
     Table table = job.getTable();
+    TableHead head = base.head();
+    Schema schema =
+        head == null
+            ? job.getSpec().schema()
+            : DefinitionChecker.reconcileSchema(job, head.metadata());
+    PartitionReplacer replacer = new PartitionReplacer(job, ranges, schema);
+    ConflictChecker.checkData(job, baseVersion, base, replacer);
+
     MetadataEditor editor = new MetadataEditor(table, head);
     long version = editor.getNextSequenceNumber();
     long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
-    Map<Location, byte[]> files = new LinkedHashMap<>();
-    List<ManifestDescriptor> manifests = new ArrayList<>();
-    for (EncodedRange range : ranges) {
-      files.putAll(range.unwrittenFiles());
-      range
-          .record()
-          .manifests()
-          .forEach(manifest -> manifests.add(manifest.assignSnapshot(snapshotId, version)));
-    }
+    List<PartitionReplacer.Rewrite> rewrites =
+        replacer.rewriteManifests(base.parentManifests(), snapshotId, version);
+    List<ManifestDescriptor> manifests =
+        Stream.concat(
+                ranges.stream()
+                    .flatMap(range -> range.manifests().stream())
+                    .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
+                rewrites.stream().map(PartitionReplacer.Rewrite::manifest))
+            .toList();
+    StagedTotals totals =
+        ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
     CommitResult result =
         new CommitResult(
             job.getId(),
             version,
-            job.getPlan().batchCount(),
-            manifests.stream().mapToLong(ManifestDescriptor::addedRowCount).sum(),
-            manifests.stream().mapToLong(ManifestDescriptor::addedFileCount).sum(),
-            ranges.stream().mapToLong(range -> range.record().dataSizeBytes()).sum());
-
-    boolean isAppend = job.getPlan().mode() == WriteMode.APPEND;
-    Snapshot parent = isAppend && head != null ? head.metadata().currentSnapshot() : null;
+            totals.batchCount(),
+            totals.rowCount(),
+            totals.fileCount(),
+            totals.sizeBytes());
+    Snapshot parent =
+        head == null || job.getPlan().mode() == WriteMode.OVERWRITE
+            ? null
+            : head.metadata().currentSnapshot();
     Long parentId = parent == null ? null : parent.snapshotId();
-    if (parent != null) {
-      parent
-          .allManifests(table.getFileIo())
-          .forEach(manifest -> manifests.add(ManifestDescriptor.of(manifest)));
-    }
-    Map<String, String> summary = new TreeMap<>(result.toSummary());
-    summary.put("operation", isAppend ? "append" : "overwrite");
-    Map.of(
-            "total-records",
-            result.rowCount(),
-            "total-data-files",
-            result.fileCount(),
-            "total-files-size",
-            result.sizeBytes(),
-            "total-delete-files",
-            0L,
-            "total-position-deletes",
-            0L,
-            "total-equality-deletes",
-            0L)
-        .forEach(
-            (name, added) ->
-                summary.put(
-                    name,
-                    String.valueOf(
-                        added
-                            + (parent == null ? 0 : Long.parseLong(parent.summary().get(name))))));
+    Map<String, String> summary =
+        summarizeVersion(
+            job,
+            result,
+            parent,
+            manifests,
+            rewrites.stream().mapToLong(PartitionReplacer.Rewrite::deletedSizeBytes).sum());
 
     Location manifestList =
         table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
-    files.put(
-        manifestList,
-        ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
-    editor.setSchema(job.getSpec().schema());
-    editor.setSpec(job.getSpec());
+    editor.setDefinition(schema, job.getSpec());
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
     PointerUpdate update = table.prepareUpdate(head);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
+    Map<Location, byte[]> files = new LinkedHashMap<>();
+    files.put(
+        manifestList,
+        ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
     files.put(metadataFile, editor.encodeMetadata(metadataFile));
     return new Candidate(files, update, result);
+  }
+
+  private static Map<String, String> summarizeVersion(
+      Job job,
+      CommitResult result,
+      @Nullable Snapshot parent,
+      List<ManifestDescriptor> manifests,
+      long deletedSizeBytes) {
+    Map<String, String> summary = new TreeMap<>(result.toSummary());
+    BiConsumer<String, Long> putNumber = (name, value) -> summary.put(name, value.toString());
+    summary.put("operation", job.getPlan().mode() == WriteMode.APPEND ? "append" : "overwrite");
+    summary.put(TableHead.MODE_PROPERTY, job.getPlan().mode().getOptionValue());
+    if (job.getPlan().mode() == WriteMode.OVERWRITE_PARTITIONS) {
+      List<ManifestDescriptor> newManifests =
+          manifests.stream()
+              .filter(manifest -> manifest.sequenceNumber() == result.version())
+              .toList();
+      summary.put("replace-partitions", "true");
+      putNumber.accept(
+          "deleted-records",
+          newManifests.stream().mapToLong(ManifestDescriptor::deletedRowCount).sum());
+      putNumber.accept(
+          "deleted-data-files",
+          newManifests.stream().mapToLong(ManifestDescriptor::deletedFileCount).sum());
+      putNumber.accept("removed-files-size", deletedSizeBytes);
+    }
+    long parentSizeBytes =
+        parent == null ? 0 : Long.parseLong(parent.summary().get("total-files-size"));
+    putNumber.accept("total-files-size", parentSizeBytes + result.sizeBytes() - deletedSizeBytes);
+    putNumber.accept(
+        "total-records",
+        manifests.stream()
+            .mapToLong(manifest -> manifest.addedRowCount() + manifest.existingRowCount())
+            .sum());
+    putNumber.accept(
+        "total-data-files",
+        manifests.stream()
+            .mapToLong(manifest -> (long) manifest.addedFileCount() + manifest.existingFileCount())
+            .sum());
+    List.of("total-delete-files", "total-position-deletes", "total-equality-deletes")
+        .forEach(name -> summary.put(name, "0"));
+    return summary;
   }
 }

@@ -9,7 +9,8 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public final class Attempt {
   private final @Nullable String generation;
   private final String id;
   private final AtomicInteger startedFileCount = new AtomicInteger();
-  private final List<StagedFile> files = new CopyOnWriteArrayList<>();
+  private final Queue<StagedFile> files = new ConcurrentLinkedQueue<>();
+  private volatile boolean isSealed;
 
   Attempt(Job job, int batchIndex, @Nullable String generation) {
     this.job = job;
@@ -47,15 +49,27 @@ public final class Attempt {
         job.getTable()
             .getLayout()
             .getDataFile(job.getId(), batchIndex, id, startedFileCount.getAndIncrement());
+    if (isSealed) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Cannot write %s: the attempt of batch %d was already staged",
+          location,
+          batchIndex);
+    }
     if (metrics.partition().size() != job.getSpec().fields().size()
         && batchIndex >= job.getPlan().intermediateBatchCount()) {
       throw StagewriteException.ofInvalidInput(
           "A file of batch %d has %d partition values; expected %d",
           batchIndex, metrics.partition().size(), job.getSpec().fields().size());
     }
-    job.getTable().getStore().putObject(location, payload, WriteCondition.NONE);
     StagedFile file =
         new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
+    if (batchIndex >= job.getPlan().intermediateBatchCount() && job.getSpec().isPartitioned()) {
+      // Fails on malformed partition values now; in the immutable record they would block the
+      // commit.
+      file.toDataFile(job.getSpec());
+    }
+    job.getTable().getStore().putObject(location, payload, WriteCondition.NONE);
     files.add(file);
     return file;
   }
@@ -70,6 +84,7 @@ public final class Attempt {
    * the job has ended and its records were deleted. Idempotent.
    */
   public Optional<Fragment> stageFragment(@Nullable JsonNode producer) {
+    isSealed = true;
     List<StagedFile> writtenFiles = List.copyOf(files);
     if (writtenFiles.size() != startedFileCount.get()) {
       throw StagewriteException.of(

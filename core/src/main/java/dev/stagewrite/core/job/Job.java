@@ -9,7 +9,10 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ public final class Job {
   private static final Pattern GENERATION_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private final Table table;
   private final String id;
+  private final String planId;
   private final Location planPrefix;
   private final JobPlan plan;
   private final PartitionSpec spec;
@@ -29,6 +33,7 @@ public final class Job {
   Job(Table table, String id, String planId, JobPlan plan) {
     this.table = table;
     this.id = id;
+    this.planId = planId;
     this.planPrefix = table.getLayout().getPlanPrefix(id, planId);
     this.plan = plan;
     this.spec = plan.definition().parseSpec();
@@ -57,6 +62,10 @@ public final class Job {
 
   public String getId() {
     return id;
+  }
+
+  public String getPlanId() {
+    return planId;
   }
 
   public JobPlan getPlan() {
@@ -129,6 +138,28 @@ public final class Job {
       throw StagewriteException.ofInvalidInput(
           "Batch index %d is out of range: job '%s' has batchCount=%d",
           batchIndex, id, plan.batchCount());
+    }
+  }
+
+  /**
+   * Refuses a record that is not of this job, or not of the generation that was accepted for its
+   * batch.
+   */
+  public void checkFragment(Fragment fragment, IntFunction<@Nullable String> generationOfIndex) {
+    checkBatchIndex(fragment.batchIndex());
+    String generation = generationOfIndex.apply(fragment.batchIndex());
+    if (!Objects.equals(generation, fragment.generation())) {
+      throw StagewriteException.ofInvalidInput(
+          "The record of batch %d of job '%s' has generation=%s; expected %s",
+          fragment.batchIndex(), id, fragment.generation(), generation);
+    }
+    String expectedPath = "/" + TableLayout.getDataPathPrefix(id, fragment.batchIndex());
+    for (StagedFile file : fragment.files()) {
+      if (!file.location().uri().contains(expectedPath)) {
+        throw StagewriteException.ofInvalidInput(
+            "File %s does not belong to batch %d of job '%s'",
+            file.location(), fragment.batchIndex(), id);
+      }
     }
   }
 

@@ -83,48 +83,90 @@ public final class JobOpener {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     JobState state = stateMachine.findState().map(JobStateMachine.Observation::state).orElse(null);
     if (state == null) {
-      Optional<TableHead> head = table.findHead();
-      JobDefinition definition = planner.defineJob(head);
-      String planId = table.getEnvironment().generateUuid();
-      JobPlan plan =
-          writeBatchInputs(
-              jobId,
-              planId,
-              options,
-              definition,
-              head.map(TableHead::getCurrentVersion).orElse(0L));
-      byte[] header = Json.encodeRecord(plan);
-      table.writeFile(
-          Job.getHeaderLocation(table.getLayout().getPlanPrefix(jobId, planId)), header);
+      Job job = writePlan(jobId, options, planner);
       long nowMillis = table.getEnvironment().clock().millis();
-      JobState initialState =
+      state =
           new JobState(
               JobState.Status.OPEN,
               1,
-              planId,
-              Digests.computeSha256(header),
+              job.getPlanId(),
+              hashPlan(job),
               hashOptions(options),
               nowMillis,
               nowMillis + deadline.toMillis(),
               null,
               null,
               null);
-      if (stateMachine.writeState(null, initialState).isPresent()) {
-        return new OpenedJob(initialState, new Job(table, jobId, planId, plan));
+      if (stateMachine.writeState(null, state).isPresent()) {
+        return new OpenedJob(state, job);
       }
       state = stateMachine.readState().state();
+    }
+    return resumeJob(jobId, options, state);
+  }
+
+  /**
+   * Opens a job as {@link #openJob} does, but gives a new plan to an unfinished job whose producer
+   * is not deterministic. The committers of its earlier plans are refused from then on. The
+   * producer must use generations that no earlier plan used.
+   */
+  public OpenedJob replanJob(String jobId, Map<String, String> options, Planner planner) {
+    JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+    Job newJob = null;
+    while (stateMachine.findState().isPresent()) {
+      JobStateMachine.Observation current = stateMachine.resolveState();
+      OpenedJob opened = resumeJob(jobId, options, current.state());
+      Job storedJob = opened.job();
+      if (storedJob == null
+          || storedJob.getPlan().isDeterministic()
+          || (newJob != null && newJob.getPlanId().equals(storedJob.getPlanId()))) {
+        return opened;
+      }
+      newJob = newJob != null ? newJob : writePlan(jobId, options, planner);
+      stateMachine.writeState(
+          current, current.state().toPlan(newJob.getPlanId(), hashPlan(newJob)));
+    }
+    return openJob(jobId, options, planner);
+  }
+
+  private OpenedJob resumeJob(String jobId, Map<String, String> options, JobState state) {
+    Job job;
+    try {
+      job = state.hasEnded() ? null : Job.load(table, jobId, state);
+    } catch (StagewriteException e) {
+      // Cleanup deletes the plan of a job that ended after its state was read.
+      JobState currentState = new JobStateMachine(table, jobId).readState().state();
+      if (currentState.hasEnded()) {
+        return resumeJob(jobId, options, currentState);
+      }
+      throw e;
     }
     if (!state.optionsHash().equals(hashOptions(options))) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' already exists with other options%s. Use the same options to resume it, or another job id",
           jobId,
-          state.hasEnded()
+          job == null
               ? " and is " + state.status()
-              : ": "
-                  + describeDifferences(
-                      Job.load(table, jobId, state).getPlan().options(), options));
+              : ": " + describeDifferences(job.getPlan().options(), options));
     }
-    return new OpenedJob(state, state.hasEnded() ? null : Job.load(table, jobId, state));
+    return new OpenedJob(state, job);
+  }
+
+  private Job writePlan(String jobId, Map<String, String> options, Planner planner) {
+    Optional<TableHead> head = table.findHead();
+    JobDefinition definition = planner.defineJob(head);
+    String planId = table.getEnvironment().generateUuid();
+    JobPlan plan =
+        writeBatchInputs(
+            jobId, planId, options, definition, head.map(TableHead::getCurrentVersion).orElse(0L));
+    table.writeFile(
+        Job.getHeaderLocation(table.getLayout().getPlanPrefix(jobId, planId)),
+        Json.encodeRecord(plan));
+    return new Job(table, jobId, planId, plan);
+  }
+
+  private static String hashPlan(Job job) {
+    return Digests.computeSha256(Json.encodeRecord(job.getPlan()));
   }
 
   private JobPlan writeBatchInputs(

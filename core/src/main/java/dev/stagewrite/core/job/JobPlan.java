@@ -25,4 +25,9 @@ public record JobPlan(
     int rangeSize,
     int chunkSize,
     List<String> chunkHashes,
-    JsonNode producer) {}
+    JsonNode producer) {
+  /** Returns the number of ranges; the last may be shorter than {@code rangeSize}. */
+  public int countRanges() {
+    return Math.toIntExact((batchCount + (long) rangeSize - 1) / rangeSize);
+  }
+}

@@ -42,6 +42,20 @@ public record JobState(
     return createSuccessor(Status.COMMITTING, update, null, null);
   }
 
+  JobState toPlan(String newPlanId, String newPlanHash) {
+    return new JobState(
+        Status.OPEN,
+        revision + 1,
+        newPlanId,
+        newPlanHash,
+        optionsHash,
+        openedAtMillis,
+        deadlineMillis,
+        null,
+        null,
+        null);
+  }
+
   JobState toOpen() {
     return createSuccessor(Status.OPEN, null, null, null);
   }

@@ -11,7 +11,10 @@ import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,21 @@ public final class JobStateMachine {
             object ->
                 new Observation(
                     Json.decodeRecord(object.content(), JobState.class, location), object.etag()));
+  }
+
+  /** Reads the states of those {@code jobIds} that name an opened job, in the order of the ids. */
+  public static Map<String, JobState> findStates(Table table, Collection<String> jobIds) {
+    Map<String, JobState> states = new ConcurrentSkipListMap<>();
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            jobIds.stream().filter(TableLayout::isJobId).toList(),
+            jobId ->
+                new JobStateMachine(table, jobId)
+                    .findState()
+                    .ifPresent(found -> states.put(jobId, found.state())));
+    return states;
   }
 
   /** Reads the state of a job that must exist. */

@@ -3,20 +3,34 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the field ids and the partition spec of a job's output, given the table's head. */
 public final class SchemaAssigner {
-  private SchemaAssigner() {}
+  private final boolean isOverwrite;
+  private final List<String> differences = new ArrayList<>();
+  private int lastFieldId;
+
+  private SchemaAssigner(boolean isOverwrite, int lastFieldId) {
+    this.isOverwrite = isOverwrite;
+    this.lastFieldId = lastFieldId;
+  }
 
   /**
-   * Returns the table's definition after the job.
+   * Returns the table's definition after the job. Writers match its columns by name, and cast
+   * values to its types.
+   *
+   * <p>An overwrite takes the order and types of {@code columns}; a column keeps its id unless its
+   * type changes other than by widening. The other modes keep the table's order, may add nullable
+   * columns and widen types, and refuse any other difference.
    *
    * @param columns the output columns; their ids are ignored
    * @param partitionBy partition fields such as {@code day(event_timestamp)}; empty keeps the
@@ -24,23 +38,117 @@ public final class SchemaAssigner {
    */
   public static TableDefinition assignDefinition(
       Schema columns, List<String> partitionBy, WriteMode mode, Optional<TableHead> head) {
-    if (!partitionBy.isEmpty() || mode == WriteMode.OVERWRITE_PARTITIONS) {
-      throw StagewriteException.ofInvalidInput("Partitioned tables are not supported");
+    TableMetadata metadata = head.map(TableHead::metadata).orElse(null);
+    Schema schema =
+        metadata == null
+            ? TypeUtil.assignIncreasingFreshIds(columns)
+            : evolveSchema(metadata, columns, mode);
+    return TableDefinition.of(
+        PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata));
+  }
+
+  private static Schema evolveSchema(TableMetadata metadata, Schema columns, WriteMode mode) {
+    SchemaAssigner assigner =
+        new SchemaAssigner(mode == WriteMode.OVERWRITE, metadata.lastColumnId());
+    Types.StructType struct =
+        assigner.mergeStruct("", metadata.schema().asStruct(), columns.asStruct());
+    if (!assigner.differences.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Mode %s may only add columns and widen types, but the output differs from table %s: %s",
+          mode.getOptionValue(), metadata.location(), String.join("; ", assigner.differences));
     }
-    Schema schema = TypeUtil.assignIncreasingFreshIds(columns);
-    if (head.isPresent()) {
-      TableMetadata metadata = head.get().metadata();
-      if (TypeUtil.assignIncreasingFreshIds(metadata.schema()).sameSchema(schema)) {
-        return TableDefinition.of(metadata.spec());
+    return new Schema(struct.fields());
+  }
+
+  private Types.StructType mergeStruct(
+      String prefix, Types.StructType table, Types.StructType output) {
+    List<Types.NestedField> fields = new ArrayList<>();
+    if (!isOverwrite) {
+      for (Types.NestedField tableField : table.fields()) {
+        Types.NestedField outputField = output.field(tableField.name());
+        if (outputField == null) {
+          differences.add("column '" + prefix + tableField.name() + "' is missing");
+        }
+        fields.add(outputField == null ? tableField : mergeField(prefix, tableField, outputField));
       }
-      if (mode != WriteMode.OVERWRITE) {
-        throw StagewriteException.ofInvalidInput(
-            "Cannot append columns %s to a table with columns %s", schema, metadata.schema());
-      }
-      schema =
-          TypeUtil.assignFreshIds(
-              columns, new AtomicInteger(metadata.lastColumnId())::incrementAndGet);
     }
-    return TableDefinition.of(PartitionSpec.builderFor(schema).build());
+    for (Types.NestedField outputField : output.fields()) {
+      Types.NestedField tableField = table.field(outputField.name());
+      if (tableField == null) {
+        fields.add(createField(isOverwrite ? outputField : outputField.asOptional()));
+      } else if (isOverwrite) {
+        fields.add(mergeField(prefix, tableField, outputField));
+      }
+    }
+    return Types.StructType.of(fields);
+  }
+
+  private Types.NestedField mergeField(
+      String prefix, Types.NestedField table, Types.NestedField output) {
+    String path = prefix + table.name();
+    Type type = mergeType(path + ".", table.type(), output.type());
+    if (isOverwrite) {
+      return type == null
+          ? createField(output)
+          : Types.NestedField.from(output).withId(table.fieldId()).ofType(type).build();
+    }
+    if (type == null) {
+      differences.add(
+          "column '"
+              + path
+              + "' is "
+              + table.type()
+              + " in the table and "
+              + output.type()
+              + " in the output");
+      return table;
+    }
+    if (table.isRequired() && output.isOptional()) {
+      differences.add("column '" + path + "' is required in the table and nullable in the output");
+    }
+    return Types.NestedField.from(table).ofType(type).build();
+  }
+
+  /** Returns null if the two types cannot share a field id. */
+  private @Nullable Type mergeType(String prefix, Type table, Type output) {
+    if (table.isPrimitiveType() && output.isPrimitiveType()) {
+      if (TypeUtil.isPromotionAllowed(table, output.asPrimitiveType())) {
+        return output;
+      }
+      return !isOverwrite && TypeUtil.isPromotionAllowed(output, table.asPrimitiveType())
+          ? table
+          : null;
+    }
+    if (table.isStructType() && output.isStructType()) {
+      return mergeStruct(prefix, table.asStructType(), output.asStructType());
+    }
+    if (table.isListType() && output.isListType()) {
+      Types.NestedField element =
+          mergeField(
+              prefix, table.asListType().fields().get(0), output.asListType().fields().get(0));
+      return element.isOptional()
+          ? Types.ListType.ofOptional(element.fieldId(), element.type())
+          : Types.ListType.ofRequired(element.fieldId(), element.type());
+    }
+    if (table.isMapType() && output.isMapType()) {
+      Types.NestedField key =
+          mergeField(prefix, table.asMapType().fields().get(0), output.asMapType().fields().get(0));
+      if (!key.type().equals(table.asMapType().keyType())) {
+        return null; // Iceberg does not allow a map key to evolve.
+      }
+      Types.NestedField value =
+          mergeField(prefix, table.asMapType().fields().get(1), output.asMapType().fields().get(1));
+      return value.isOptional()
+          ? Types.MapType.ofOptional(key.fieldId(), value.fieldId(), key.type(), value.type())
+          : Types.MapType.ofRequired(key.fieldId(), value.fieldId(), key.type(), value.type());
+    }
+    return null;
+  }
+
+  private Types.NestedField createField(Types.NestedField output) {
+    return TypeUtil.assignFreshIds(Types.StructType.of(output), () -> ++lastFieldId)
+        .asStructType()
+        .fields()
+        .get(0);
   }
 }

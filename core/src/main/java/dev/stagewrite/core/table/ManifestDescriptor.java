@@ -78,4 +78,9 @@ public record ManifestDescriptor(
         deletedRowCount,
         partitions);
   }
+
+  /** Returns whether any entry is not DELETED. */
+  public boolean hasLiveFiles() {
+    return addedFileCount > 0 || existingFileCount > 0;
+  }
 }

@@ -1,18 +1,27 @@
 package dev.stagewrite.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +35,12 @@ public final class MetadataEditor {
   private static final int METADATA_LOG_LIMIT = 100;
   private final ObjectNode root;
   private final long timestampMillis;
+  private final BitSet rolledBackVersions;
 
   /** Starts from {@code base}, or from an empty table if it is null. */
   public MetadataEditor(Table table, @Nullable TableHead base) {
     long nowMillis = table.getEnvironment().clock().millis();
+    rolledBackVersions = base == null ? new BitSet() : base.getRolledBackVersions();
     if (base == null) {
       timestampMillis = nowMillis;
       root =
@@ -63,8 +74,17 @@ public final class MetadataEditor {
     return root.get("last-sequence-number").longValue() + 1;
   }
 
-  /** Makes {@code schema} current, reusing the id of an equal schema. */
-  public void setSchema(Schema schema) {
+  /**
+   * Makes a schema and a spec current. The id of {@code spec} must be unused or name a spec with
+   * the same fields.
+   */
+  public void setDefinition(Schema schema, PartitionSpec spec) {
+    setSchema(schema);
+    setSpec(spec);
+    renameCollidingPartitionFields(schema);
+  }
+
+  private void setSchema(Schema schema) {
     ArrayNode schemas = root.withArrayProperty("schemas");
     int nextId = 0;
     for (JsonNode node : schemas) {
@@ -81,9 +101,22 @@ public final class MetadataEditor {
   }
 
   /**
-   * Makes {@code spec} the default under its own id, which must be unused or name an equal spec.
+   * Iceberg refuses metadata in which a partition field of any spec has the name of a column other
+   * than its source.
    */
-  public void setSpec(PartitionSpec spec) {
+  private void renameCollidingPartitionFields(Schema schema) {
+    for (JsonNode spec : root.withArrayProperty("partition-specs")) {
+      for (JsonNode field : spec.get("fields")) {
+        Types.NestedField column = schema.findField(field.get("name").textValue());
+        if (column != null && column.fieldId() != field.get("source-id").intValue()) {
+          ((ObjectNode) field)
+              .put("name", field.get("name").textValue() + "_" + field.get("field-id"));
+        }
+      }
+    }
+  }
+
+  private void setSpec(PartitionSpec spec) {
     ArrayNode specs = root.withArrayProperty("partition-specs");
     if (specs.valueStream().noneMatch(node -> node.get("spec-id").intValue() == spec.specId())) {
       specs.add(parseObject(PartitionSpecParser.toJson(spec)));
@@ -110,13 +143,60 @@ public final class MetadataEditor {
     if (parentId != null) {
       snapshot.put("parent-snapshot-id", parentId);
     }
-    summary.forEach(snapshot.putObject("summary")::put);
+    ObjectNode properties = snapshot.putObject("summary");
+    summary.forEach(properties::put);
+    properties.put(TableHead.SPEC_ID_PROPERTY, root.get("default-spec-id").asText());
+    if (!rolledBackVersions.isEmpty()) {
+      properties.put(
+          TableHead.ROLLED_BACK_PROPERTY,
+          Intervals.formatIndexes(rolledBackVersions, Integer.MAX_VALUE));
+    }
     root.put("last-sequence-number", sequenceNumber);
     setCurrentSnapshot(snapshotId);
   }
 
-  /** Makes a retained snapshot the one that readers see. */
-  public void setCurrentSnapshot(long snapshotId) {
+  /**
+   * Makes a retained snapshot of {@code base} the one that readers see, with the schema and spec
+   * that it had.
+   */
+  public void restoreSnapshot(TableMetadata base, Snapshot snapshot) {
+    setDefinition(
+        requireNonNull(base.schemasById().get(snapshot.schemaId())),
+        base.spec(Integer.parseInt(snapshot.summary().get(TableHead.SPEC_ID_PROPERTY))));
+    setCurrentSnapshot(snapshot.snapshotId());
+  }
+
+  /** Removes snapshots that no reference names. */
+  public void removeSnapshots(Set<Long> snapshotIds) {
+    Predicate<JsonNode> isRemoved =
+        node -> snapshotIds.contains(node.get("snapshot-id").longValue());
+    root.withArrayProperty("snapshots").removeIf(isRemoved);
+    // The log must have no gap, or a query as of a time in the gap would read an earlier version.
+    List<JsonNode> log = new ArrayList<>();
+    for (JsonNode entry : root.withArrayProperty("snapshot-log")) {
+      if (isRemoved.test(entry)) {
+        log.clear();
+      } else {
+        log.add(entry);
+      }
+    }
+    root.putArray("snapshot-log").addAll(log);
+  }
+
+  /** Creates or replaces a tag. */
+  public void setTag(String name, long snapshotId) {
+    root.withObjectProperty("refs")
+        .putObject(name)
+        .put("snapshot-id", snapshotId)
+        .put("type", "tag");
+  }
+
+  /** Removes a tag. */
+  public void removeTag(String name) {
+    root.withObjectProperty("refs").remove(name);
+  }
+
+  private void setCurrentSnapshot(long snapshotId) {
     root.put("current-snapshot-id", snapshotId);
     root.withObjectProperty("refs")
         .putObject("main")

@@ -2,6 +2,7 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import java.util.function.Function;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -10,15 +11,19 @@ import org.apache.iceberg.io.OutputFile;
 /** Lets Iceberg read metadata, one request for each whole file. It refuses to write or delete. */
 public final class StoreFileIo implements FileIO {
   private static final long serialVersionUID = 1L;
-  private final transient ObjectStore store;
+  private final transient Function<Location, byte[]> reader;
 
   public StoreFileIo(ObjectStore store) {
-    this.store = store;
+    this(store::readObject);
+  }
+
+  StoreFileIo(Function<Location, byte[]> reader) {
+    this.reader = reader;
   }
 
   @Override
   public InputFile newInputFile(String path) {
-    return new InMemoryInputFile(path, store.readObject(Location.parse(path)));
+    return new InMemoryInputFile(path, reader.apply(Location.parse(path)));
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
@@ -92,6 +93,26 @@ public final class Table {
             () ->
                 StagewriteException.ofInvalidInput(
                     "No table at %s: %s does not exist", getLocation(), layout.getPointer()));
+  }
+
+  /**
+   * Applies {@code function} to the head, and again to the new head if it found a file missing
+   * after the pointer moved. Expiry and cleanup can delete the manifests of a head while it is
+   * being read.
+   */
+  public <T> T callWithHead(Function<Optional<TableHead>, T> function) {
+    Optional<TableHead> head = findHead();
+    while (true) {
+      try {
+        return function.apply(head);
+      } catch (StagewriteException e) {
+        Optional<TableHead> newHead = e.getCode() == ErrorCode.OBJECT_CHANGED ? findHead() : head;
+        if (newHead.map(TableHead::pointerValue).equals(head.map(TableHead::pointerValue))) {
+          throw e;
+        }
+        head = newHead;
+      }
+    }
   }
 
   /** Parses an Iceberg metadata file; the error names its location. */

@@ -1,6 +1,7 @@
 package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -18,6 +19,11 @@ public record TableHead(String pointerValue, String pointerEtag, TableMetadata m
   /** The snapshot summary property that names the job. */
   public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
 
+  /** The snapshot summary property that names the job's mode. */
+  public static final String MODE_PROPERTY = "stagewrite.mode";
+
+  static final String SPEC_ID_PROPERTY = "stagewrite.spec-id";
+  static final String ROLLED_BACK_PROPERTY = "stagewrite.rolled-back-versions";
   private static final Pattern POINTER_PATTERN = Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}");
 
   /** Returns the number of a pointer value, or empty if the text is not a pointer value. */
@@ -53,13 +59,37 @@ public record TableHead(String pointerValue, String pointerEtag, TableMetadata m
    */
   public Snapshot getSnapshot(@Nullable Long version) {
     long sequenceNumber = version == null ? getCurrentVersion() : version;
-    return metadata.snapshots().stream()
-        .filter(snapshot -> snapshot.sequenceNumber() == sequenceNumber)
-        .findAny()
+    return findSnapshot(sequenceNumber)
         .orElseThrow(
             () ->
                 StagewriteException.ofInvalidInput(
                     "Table %s has no version %d; it expired or never existed. The current version is %d",
                     metadata.location(), sequenceNumber, getCurrentVersion()));
+  }
+
+  /** Returns the snapshot of a version, or empty if it is not retained. */
+  public Optional<Snapshot> findSnapshot(long version) {
+    return metadata.snapshots().stream()
+        .filter(snapshot -> snapshot.sequenceNumber() == version)
+        .findAny();
+  }
+
+  /** Returns whether a rollback undid {@code version}, which need not be retained. */
+  public boolean isRolledBack(long version) {
+    return getRolledBackVersions().get(Math.toIntExact(version));
+  }
+
+  /**
+   * Returns the versions that were undone when the current version was committed, and all later
+   * ones.
+   */
+  BitSet getRolledBackVersions() {
+    BitSet versions =
+        Intervals.parseIndexes(
+            metadata.currentSnapshot().summary().getOrDefault(ROLLED_BACK_PROPERTY, ""));
+    versions.set(
+        Math.toIntExact(getCurrentVersion() + 1),
+        Math.toIntExact(metadata.lastSequenceNumber() + 1));
+    return versions;
   }
 }

@@ -1,0 +1,159 @@
+package dev.stagewrite.core.commit;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+
+/**
+ * Checks that the field ids, types and spec id in a job's files agree with a table that may have
+ * changed since the job was planned.
+ */
+final class DefinitionChecker {
+  private final Job job;
+  private final Schema jobSchema;
+  private final TableMetadata metadata;
+
+  private DefinitionChecker(Job job, TableMetadata metadata) {
+    this.job = job;
+    this.jobSchema = job.getSpec().schema();
+    this.metadata = metadata;
+  }
+
+  /** Returns the table's schema after the commit, or throws {@link ErrorCode#CONFLICT}. */
+  static Schema reconcileSchema(Job job, TableMetadata metadata) {
+    DefinitionChecker checker = new DefinitionChecker(job, metadata);
+    checker.checkSpec();
+    return job.getPlan().mode() == WriteMode.OVERWRITE
+        ? checker.checkReplacement()
+        : checker.chooseWiderSchema();
+  }
+
+  private Schema checkReplacement() {
+    for (int fieldId : getFieldIds(jobSchema)) {
+      boolean agrees =
+          fieldId > metadata.lastColumnId()
+              || (metadata.schema().findField(fieldId) != null
+                  ? canRead(jobSchema, metadata.schema(), fieldId)
+                  : metadata.schemas().stream()
+                      .anyMatch(schema -> canRead(jobSchema, schema, fieldId)));
+      if (!agrees) {
+        throw createConflict(
+            "field id "
+                + fieldId
+                + " ('"
+                + jobSchema.findColumnName(fieldId)
+                + "') has another name or type in the table");
+      }
+    }
+    return jobSchema;
+  }
+
+  private Schema chooseWiderSchema() {
+    Schema tableSchema = metadata.schema();
+    if (isExtension(tableSchema, jobSchema, 0)) {
+      return tableSchema;
+    }
+    // A column with a used id is not new: the table dropped it, or gave the id to another column.
+    if (isExtension(jobSchema, tableSchema, metadata.lastColumnId())) {
+      return jobSchema;
+    }
+    throw createConflict(
+        "its files have schema "
+            + jobSchema.asStruct()
+            + ", but the table has "
+            + tableSchema.asStruct());
+  }
+
+  private void checkSpec() {
+    PartitionSpec spec = job.getSpec();
+    PartitionSpec existing = metadata.specsById().get(spec.specId());
+    boolean agrees =
+        existing != null
+            ? identifyFields(existing).equals(identifyFields(spec))
+            : spec.fields().stream()
+                .allMatch(
+                    field ->
+                        field.fieldId() > metadata.lastAssignedPartitionId()
+                            || metadata.specs().stream()
+                                .anyMatch(
+                                    other -> identifyFields(other).contains(identifyField(field))));
+    if (!agrees
+        || (job.getPlan().mode() != WriteMode.OVERWRITE
+            && spec.specId() != metadata.defaultSpecId())) {
+      throw createConflict(
+          "its files have spec id "
+              + spec.specId()
+              + " with fields "
+              + spec.fields()
+              + ", but the table has spec id "
+              + metadata.defaultSpecId()
+              + " with fields "
+              + metadata.spec().fields());
+    }
+  }
+
+  /**
+   * Returns whether {@code wide} reads all of {@code narrow}, and adds only nullable fields with
+   * ids above {@code lastUsedId}.
+   */
+  private static boolean isExtension(Schema wide, Schema narrow, int lastUsedId) {
+    Map<Integer, Integer> parentIds = TypeUtil.indexParents(wide.asStruct());
+    return getFieldIds(narrow).stream()
+            .allMatch(
+                id ->
+                    canRead(wide, narrow, id)
+                        && (wide.findField(id).isOptional() || narrow.findField(id).isRequired()))
+        && getFieldIds(wide).stream()
+            .filter(id -> narrow.findField(id) == null)
+            .allMatch(
+                id -> {
+                  Integer parentId = parentIds.get(id);
+                  return id > lastUsedId
+                      && (wide.findField(id).isOptional()
+                          || (parentId != null && narrow.findField(parentId) == null));
+                });
+  }
+
+  private static boolean canRead(Schema reader, Schema writer, int fieldId) {
+    Type readType = reader.findType(fieldId);
+    Type writtenType = writer.findType(fieldId);
+    return readType != null
+        && writtenType != null
+        && Objects.equals(reader.findColumnName(fieldId), writer.findColumnName(fieldId))
+        && (readType.isPrimitiveType()
+            ? TypeUtil.isPromotionAllowed(writtenType, readType.asPrimitiveType())
+            : readType.typeId() == writtenType.typeId());
+  }
+
+  private static Set<Integer> getFieldIds(Schema schema) {
+    return new TreeSet<>(schema.idToName().keySet());
+  }
+
+  private static List<String> identifyFields(PartitionSpec spec) {
+    return spec.fields().stream().map(DefinitionChecker::identifyField).toList();
+  }
+
+  private static String identifyField(PartitionField field) {
+    return field.fieldId() + ":" + field.transform() + ":" + field.sourceId();
+  }
+
+  private StagewriteException createConflict(String difference) {
+    return StagewriteException.of(
+        ErrorCode.CONFLICT,
+        "Commit of job '%s' refused: the table's definition changed, and %s. Abort the job and run it under a new job id",
+        job.getId(),
+        difference);
+  }
+}

@@ -1,0 +1,219 @@
+package dev.stagewrite.core.commit;
+
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.ChecksumFile;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
+
+/** Finds and removes the existing files in the partitions that a job overwrites. */
+final class PartitionReplacer {
+  private static final int MANIFEST_CONCURRENCY = 16;
+  private static final Schema SNAPSHOT_ID_SCHEMA =
+      new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
+
+  /** A manifest of the new version, and the size of the files that it marks as deleted. */
+  record Rewrite(ManifestDescriptor manifest, long deletedSizeBytes) {}
+
+  private final Job job;
+  private final PartitionSpec spec;
+  private final Parallelism parallelism;
+  private final Set<List<@Nullable ByteBuffer>> partitions = new HashSet<>();
+
+  /** {@code schema} is the table's after the commit, which may be wider than the job's. */
+  PartitionReplacer(Job job, List<RangeRecord> ranges, Schema schema) {
+    this.job = job;
+    this.spec = job.getSpec().toUnbound().bind(schema);
+    this.parallelism = job.getTable().getEnvironment().parallelism().limitTo(MANIFEST_CONCURRENCY);
+    List<Types.NestedField> fields = spec.partitionType().fields();
+    ranges.stream()
+        .flatMap(range -> range.partitions().stream())
+        .distinct()
+        .forEach(
+            partition ->
+                partitions.add(
+                    encodeValues(
+                        spec,
+                        index ->
+                            Conversions.fromByteBuffer(
+                                fields.get(index).type(), partition.get(index)))));
+  }
+
+  /** Returns the values of a partition in a form that has equality and can be stored. */
+  static List<@Nullable ByteBuffer> encodePartition(PartitionSpec spec, StructLike partition) {
+    return encodeValues(spec, index -> partition.get(index, spec.javaClasses()[index]));
+  }
+
+  private static List<@Nullable ByteBuffer> encodeValues(
+      PartitionSpec spec, IntFunction<@Nullable Object> valueOfIndex) {
+    List<@Nullable ByteBuffer> values = new ArrayList<>();
+    for (Types.NestedField field : spec.partitionType().fields()) {
+      ByteBuffer encoded =
+          Conversions.toByteBuffer(field.type(), valueOfIndex.apply(values.size()));
+      // Copied, because a manifest reader reuses its buffers.
+      values.add(
+          encoded == null ? null : ByteBuffer.wrap(ByteBuffers.toByteArray(encoded).clone()));
+    }
+    return values;
+  }
+
+  /** Returns whether two versions have the same files in the job's partitions. */
+  boolean hasSameFiles(List<ManifestDescriptor> first, List<ManifestDescriptor> second) {
+    return Stream.concat(first.stream(), second.stream())
+            .allMatch(manifest -> manifest.specId() == spec.specId())
+        && findExclusiveFiles(first, second).equals(findExclusiveFiles(second, first));
+  }
+
+  /**
+   * Returns {@code manifests} with a written replacement for each one that has files in the job's
+   * partitions.
+   */
+  List<Rewrite> rewriteManifests(
+      List<ManifestDescriptor> manifests, long snapshotId, long sequenceNumber) {
+    Function<ManifestDescriptor, Rewrite> rewrite =
+        manifest ->
+            mayOverlap(manifest)
+                ? rewriteManifest(manifest, snapshotId, sequenceNumber)
+                : new Rewrite(manifest, 0);
+    return partitions.isEmpty()
+        ? manifests.stream().map(rewrite).toList()
+        : parallelism.map(manifests, rewrite);
+  }
+
+  private Set<String> findExclusiveFiles(
+      List<ManifestDescriptor> manifests, List<ManifestDescriptor> others) {
+    Set<Location> sharedLocations =
+        others.stream().map(ManifestDescriptor::location).collect(Collectors.toSet());
+    Set<String> locations = ConcurrentHashMap.newKeySet();
+    parallelism.forEach(
+        manifests.stream()
+            .filter(
+                manifest -> !sharedLocations.contains(manifest.location()) && mayOverlap(manifest))
+            .toList(),
+        manifest ->
+            SnapshotFiles.forEachLiveFile(
+                manifest,
+                job.getTable().getStore().readObject(manifest.location()),
+                spec,
+                file -> {
+                  if (isReplaced(file)) {
+                    locations.add(file.location());
+                  }
+                }));
+    return locations;
+  }
+
+  private Rewrite rewriteManifest(
+      ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
+    Table table = job.getTable();
+    byte[] content = table.getStore().readObject(manifest.location());
+    List<DataFile> liveFiles = new ArrayList<>();
+    SnapshotFiles.forEachLiveFile(manifest, content, spec, file -> liveFiles.add(file.copy()));
+    if (liveFiles.stream().noneMatch(this::isReplaced)) {
+      return new Rewrite(manifest, 0);
+    }
+    ChecksumFile checksums = ChecksumFile.read(table.getStore(), manifest.location());
+    List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
+    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId);
+    long deletedSizeBytes = 0;
+    for (DataFile file : liveFiles) {
+      if (isReplaced(file)) {
+        encoder.deleteFile(file);
+        deletedSizeBytes += file.fileSizeInBytes();
+      } else {
+        encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
+      }
+    }
+    Map<Location, byte[]> files = new TreeMap<>();
+    ManifestDescriptor rewritten =
+        encoder.finishManifest(files).assignSnapshot(snapshotId, sequenceNumber);
+    parallelism.forEach(
+        List.copyOf(files.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
+    return new Rewrite(rewritten, deletedSizeBytes);
+  }
+
+  /**
+   * Reads the snapshot id of each entry, which Iceberg's public manifest reader does not expose.
+   */
+  private static List<Long> readSnapshotIds(ManifestDescriptor manifest, byte[] content) {
+    List<Long> snapshotIds = new ArrayList<>();
+    try (CloseableIterable<StructLike> entries =
+        InternalData.read(FileFormat.AVRO, new InMemoryInputFile(content))
+            .project(SNAPSHOT_ID_SCHEMA)
+            .build()) {
+      entries.forEach(
+          entry ->
+              snapshotIds.add(
+                  Objects.requireNonNullElse(entry.get(0, Long.class), manifest.snapshotId())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshotIds;
+  }
+
+  private boolean isReplaced(DataFile file) {
+    return partitions.contains(encodePartition(spec, file.partition()));
+  }
+
+  private boolean mayOverlap(ManifestDescriptor manifest) {
+    List<Types.NestedField> fields = spec.partitionType().fields();
+    return partitions.stream()
+        .anyMatch(
+            partition ->
+                IntStream.range(0, fields.size())
+                    .allMatch(
+                        index ->
+                            mayContain(
+                                manifest.partitions().get(index),
+                                fields.get(index).type(),
+                                partition.get(index))));
+  }
+
+  private static boolean mayContain(
+      ManifestDescriptor.FieldSummary summary, Type type, @Nullable ByteBuffer encodedValue) {
+    if (encodedValue == null) {
+      return summary.containsNull();
+    }
+    if (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE) {
+      return true; // Bounds exclude NaN.
+    }
+    Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
+    Object value = Conversions.fromByteBuffer(type, encodedValue);
+    return summary.lowerBound() != null
+        && order.compare(Conversions.fromByteBuffer(type, summary.lowerBound()), value) <= 0
+        && order.compare(value, Conversions.fromByteBuffer(type, summary.upperBound())) <= 0;
+  }
+}

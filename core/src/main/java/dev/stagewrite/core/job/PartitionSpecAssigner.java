@@ -1,0 +1,185 @@
+package dev.stagewrite.core.job;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Parses partition fields, and assigns their ids and the id of their spec. */
+final class PartitionSpecAssigner {
+  private static final int FIRST_FIELD_ID = 1000;
+  private static final String COLUMN = "(?<column>\"(?:[^\"]|\"\")+\"|[^\"(),]*[^\"(),\\s])";
+  private static final Pattern FIELD_PATTERN =
+      Pattern.compile(
+          "\\G\\s*(?:(?<transform>\\w+)\\s*\\(\\s*(?:(?<width>\\d{1,9})\\s*,\\s*)?)?"
+              + COLUMN
+              + "\\s*(?<close>\\))?\\s*(?:,|$)");
+
+  private record Term(int sourceId, String transform, String name) {
+    boolean matchesField(PartitionField field) {
+      return field.sourceId() == sourceId && field.transform().toString().equals(transform);
+    }
+  }
+
+  private PartitionSpecAssigner() {}
+
+  /** Returns the spec of a job's files; {@code metadata} is null for a new table. */
+  static PartitionSpec assignSpec(
+      Schema schema, List<String> partitionBy, WriteMode mode, @Nullable TableMetadata metadata) {
+    List<Term> terms = parseTerms(schema, String.join(",", partitionBy).strip());
+    PartitionSpec spec;
+    if (metadata == null || mode == WriteMode.OVERWRITE) {
+      spec = buildSpec(schema, terms, metadata);
+    } else if (terms.isEmpty() || matchesSpec(terms, metadata.spec())) {
+      spec =
+          buildSpec(
+              schema,
+              metadata.spec().fields().stream()
+                  .map(
+                      field ->
+                          new Term(field.sourceId(), field.transform().toString(), field.name()))
+                  .toList(),
+              metadata);
+    } else {
+      throw StagewriteException.ofInvalidInput(
+          "Mode %s cannot change the partitioning of table %s from %s to %s. Use mode overwrite, or omit the partition fields",
+          mode.getOptionValue(),
+          metadata.location(),
+          metadata.spec().fields().stream()
+              .map(field -> field.transform() + "(" + schema.findColumnName(field.sourceId()) + ")")
+              .toList(),
+          partitionBy);
+    }
+    if (mode == WriteMode.OVERWRITE_PARTITIONS && spec.isUnpartitioned()) {
+      throw StagewriteException.ofInvalidInput(
+          "Mode overwrite-partitions needs a partitioned table. To replace all rows, use mode overwrite");
+    }
+    return spec;
+  }
+
+  private static List<Term> parseTerms(Schema schema, String text) {
+    List<Term> terms = new ArrayList<>();
+    Matcher matcher = FIELD_PATTERN.matcher(text);
+    for (int offset = 0; offset < text.length(); offset = matcher.end()) {
+      if (!matcher.find()
+          || (matcher.group("transform") == null) != (matcher.group("close") == null)) {
+        throw createSyntaxException(text.substring(offset));
+      }
+      Term term = parseTerm(schema, matcher);
+      if (terms.contains(term)) {
+        throw StagewriteException.ofInvalidInput(
+            "Partition field '%s' appears twice in '%s'", matcher.group().strip(), text);
+      }
+      terms.add(term);
+    }
+    return terms;
+  }
+
+  private static Term parseTerm(Schema schema, Matcher matcher) {
+    String function =
+        Objects.requireNonNullElse(matcher.group("transform"), "identity").toLowerCase(Locale.ROOT);
+    String width = matcher.group("width");
+    boolean isValid =
+        width == null
+            ? function.matches("identity|(year|month|day|hour)s?")
+            : function.matches("bucket|truncate") && Integer.parseInt(width) > 0;
+    if (!isValid) {
+      throw createSyntaxException(matcher.group());
+    }
+    function = function.replaceFirst("s$", "");
+    String transform = width == null ? function : function + "[" + Integer.parseInt(width) + "]";
+    Types.NestedField source = findSource(schema, matcher.group("column"));
+    String column = requireNonNull(schema.findColumnName(source.fieldId()));
+    if (!source.type().isPrimitiveType()
+        || schema.accessorForField(source.fieldId()) == null
+        || !Transforms.fromString(transform).canTransform(source.type())) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot partition by %s of column '%s', which has type %s or is inside a list or map",
+          transform, column, source.type());
+    }
+    return new Term(
+        source.fieldId(),
+        transform,
+        function.equals("identity")
+            ? column
+            : column + "_" + function.replace("truncate", "trunc"));
+  }
+
+  private static Types.NestedField findSource(Schema schema, String text) {
+    String name =
+        text.startsWith("\"") ? text.substring(1, text.length() - 1).replace("\"\"", "\"") : text;
+    Types.NestedField field = schema.findField(name);
+    field = field == null ? schema.caseInsensitiveFindField(name) : field;
+    if (field == null) {
+      throw StagewriteException.ofInvalidInput(
+          "Partition column '%s' is not in the output, whose columns are %s",
+          name, schema.columns().stream().map(Types.NestedField::name).toList());
+    }
+    return field;
+  }
+
+  private static PartitionSpec buildSpec(
+      Schema schema, List<Term> terms, @Nullable TableMetadata metadata) {
+    List<PartitionSpec> specs = metadata == null ? List.of() : metadata.specs();
+    int specId =
+        specs.stream()
+            .filter(spec -> matchesSpec(terms, spec))
+            .map(PartitionSpec::specId)
+            .findFirst()
+            .orElseGet(() -> specs.stream().mapToInt(PartitionSpec::specId).max().orElse(-1) + 1);
+    int nextFieldId = metadata == null ? FIRST_FIELD_ID : metadata.lastAssignedPartitionId() + 1;
+    ObjectNode json = Json.MAPPER.createObjectNode().put("spec-id", specId);
+    ArrayNode fields = json.putArray("fields");
+    Set<String> names = new HashSet<>();
+    for (Term term : terms) {
+      PartitionField existing =
+          specs.stream()
+              .flatMap(spec -> spec.fields().stream())
+              .filter(term::matchesField)
+              .findFirst()
+              .orElse(null);
+      int fieldId = existing == null ? nextFieldId++ : existing.fieldId();
+      Types.NestedField column = schema.findField(term.name());
+      boolean isNameFree =
+          (column == null || column.fieldId() == term.sourceId()) && names.add(term.name());
+      fields
+          .addObject()
+          .put("name", isNameFree ? term.name() : term.name() + "_" + fieldId)
+          .put("transform", term.transform())
+          .put("source-id", term.sourceId())
+          .put("field-id", fieldId);
+    }
+    return PartitionSpecParser.fromJson(schema, json);
+  }
+
+  private static boolean matchesSpec(List<Term> terms, PartitionSpec spec) {
+    return terms.size() == spec.fields().size()
+        && IntStream.range(0, terms.size())
+            .allMatch(index -> terms.get(index).matchesField(spec.fields().get(index)));
+  }
+
+  private static StagewriteException createSyntaxException(String text) {
+    return StagewriteException.ofInvalidInput(
+        "Partition field '%s' is invalid: expected COLUMN, year(COLUMN), month(COLUMN), day(COLUMN), hour(COLUMN), bucket(N, COLUMN) or truncate(W, COLUMN), with N and W above 0",
+        text.strip());
+  }
+}
