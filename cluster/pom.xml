@@ -21,6 +21,11 @@
       <version>${vertx.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+      <version>${micrometer.version}</version>
+    </dependency>
+    <dependency>
       <groupId>dev.stagewrite</groupId>
       <artifactId>stagewrite-core</artifactId>
       <version>${project.version}</version>

@@ -1,51 +1,67 @@
 package dev.stagewrite.cli.job;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.stagewrite.cli.common.OutputOption;
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.coordinator.Coordinator;
-import dev.stagewrite.cluster.http.CoordinatorClient;
-import dev.stagewrite.cluster.worker.Worker;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
-import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.core.table.Environment;
+import java.io.IOException;
+import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
 import picocli.CommandLine.Mixin;
-
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cli.common.Units;
+import dev.stagewrite.cluster.worker.WorkerSettings;
 /** Runs a query and publishes its result. */
-@Command(name = "run", description = "Runs a query and publishes its result as one table version.")
+@Command(name = "run", description = {"Runs a query and publishes its result as one table version.", "It runs on the cluster in STAGEWRITE_COORDINATORS, and otherwise in this process. Repeating it with the same --job-id attaches to the job, resumes it or reports its outcome."},
+    footer = {"%nExample:", "  stagewrite run --sql 'SELECT * FROM events WHERE weight > 0' \\", "    --input events=s3://warehouse/events --table s3://warehouse/shipments"})
 public final class RunCommand implements Callable<Integer> {
   @Mixin private QueryOptions query;
+
+  @Option(names = "--dry-run", description = "Prints the query's class, batch count and schema, and writes nothing.")
+  private boolean isDryRun;
+
+  @Option(names = "--no-commit", description = "Stages every batch and reports the row count; 'job commit' publishes later.")
+  private boolean skipsCommit;
+
+  @Option(names = "--slots", paramLabel = "COUNT", description = "Without a cluster: batches that compute at one time (default: the number of cores).")
+  private int slotCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--inject-replays", paramLabel = "FRACTION", description = "For tests: runs this fraction of the batches twice.")
+  private double replayFraction;
+
+  @Option(names = "--inject-zombies", paramLabel = "COUNT", description = "For tests: adds attempts that write after the commit.")
+  private int zombieCount;
+
+  @Option(names = "--inject-delays", paramLabel = "FRACTION", description = "For tests: delays the first attempt of this fraction of the batches.")
+  private double delayFraction;
+
+  @Option(names = "--injected-delay", paramLabel = "DURATION", description = "The length of an injected delay (default 5s).")
+  private String delay = "5s";
+
   @Mixin private OutputOption output;
 
   @Override
   public Integer call() throws IOException {
-    JobSubmission submission = JobSubmission.of(query.toRequest());
     Optional<CoordinatorClient> client = CoordinatorClient.fromVariables(System.getenv());
-    output.printResult(
-        requireNonNull(
-            (client.isPresent()
-                    ? client.get().runJob(submission, progress -> {})
-                    : runInProcess(submission))
-                .result()));
+    if (client.isEmpty()) { Engine.preloadLibrary(); }
+    InjectedFaults faults = new InjectedFaults(replayFraction, zombieCount, delayFraction, Units.parseDuration(delay).toMillis());
+    JobSubmission submission = new JobSubmission(query.toRequest(), !skipsCommit, faults);
+    if (client.isPresent()) {
+      runSubmission(client.get(), submission);
+      return 0;
+    }
+    try (InProcessCluster cluster = new InProcessCluster(Environment.fromVariables(System.getenv()), WorkerSettings.of("in-process", slotCount, Engine.getDefaultScratchRoot()))) {
+      runSubmission(cluster, submission);
+    }
     return 0;
   }
 
-  private static JobProgress runInProcess(JobSubmission submission) {
-    Environment environment = Environment.fromVariables(System.getenv());
-    Coordinator coordinator = new Coordinator(environment);
-    Worker worker =
-        new Worker(
-            environment,
-            coordinator,
-            Runtime.getRuntime().availableProcessors(),
-            Engine.getDefaultScratchRoot());
-    try (worker) {
-      return coordinator.runJob(submission, progress -> {});
-    }
+  private void runSubmission(JobService service, JobSubmission submission) {
+    output.printResult(isDryRun ? service.explainQuery(submission.query()) : JobReport.awaitReport(bar -> service.runJob(submission, bar)));
   }
 }

@@ -2,19 +2,53 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.job.CommitResult;
 import org.jspecify.annotations.Nullable;
-
 /**
- * A job as its coordinator sees it. It has ended once {@code result} or {@code failure} is present.
+ * A job as its coordinator sees it.
  *
+ * @param rowCount the rows of the staged batches that the commit publishes
+ * @param replayCount the attempts beyond the first of each batch, under the current coordinator
+ * @param zombieWriteCount the injected zombies that have written their files
  * @param commitLatencyMillis from the last batch's report to the end of the commit
+ * @param result present if {@code phase} is COMMITTED
+ * @param failure present if {@code phase} is FAILED or NOT_RUNNING
  */
-public record JobProgress(
-    JobKey key,
-    int batchCount,
-    int stagedBatchCount,
-    long rowCount,
-    long sizeBytes,
-    int replayCount,
-    double commitLatencyMillis,
-    @Nullable CommitResult result,
-    @Nullable Failure failure) {}
+public record JobProgress(JobKey key, Phase phase, int batchCount, int stagedBatchCount, long rowCount, long fileCount, long sizeBytes,
+    int replayCount, int zombieWriteCount, double commitLatencyMillis, @Nullable CommitResult result, @Nullable Failure failure) {
+  /** The phases of a job on a coordinator. */
+  public enum Phase {
+    /** The plan is being written or loaded. A successor may not know the job yet. */
+    PLANNING,
+    RUNNING,
+    COMMITTING,
+    COMMITTED,
+    /** Every batch is staged, and the submission asked for no commit. */
+    STAGED,
+    /** The job was aborted, or it stopped and can be resumed by another submission. */
+    FAILED,
+    /** The job is neither ended in the store nor known to the coordinator. */
+    NOT_RUNNING
+  }
+
+  /** Returns the progress of a job of which no batch is known. */
+  public static JobProgress ofEmpty(JobKey key, Phase phase, @Nullable Failure failure) {
+    return new JobProgress(key, phase, 0, 0, 0, 0, 0, 0, 0, 0, null, failure);
+  }
+
+  /** Returns a copy in another phase. */
+  public JobProgress withPhase(Phase nextPhase, @Nullable Failure cause) {
+    return new JobProgress(key, nextPhase, batchCount, stagedBatchCount, rowCount, fileCount, sizeBytes, replayCount, zombieWriteCount, commitLatencyMillis, result, cause);
+  }
+
+  /** Returns a copy in the phase COMMITTED, with the counts of {@code commit}. */
+  public JobProgress withResult(CommitResult commit, double latencyMillis) {
+    return new JobProgress(key, Phase.COMMITTED, commit.batchCount(), commit.batchCount(), commit.rowCount(), commit.fileCount(), commit.sizeBytes(), replayCount, zombieWriteCount, latencyMillis, commit, null);
+  }
+
+  /** Returns a copy with another {@code zombieWriteCount}. */
+  public JobProgress withZombieWriteCount(int count) {
+    return new JobProgress(key, phase, batchCount, stagedBatchCount, rowCount, fileCount, sizeBytes, replayCount, count, commitLatencyMillis, result, failure);
+  }
+
+  /** Returns whether the coordinator has stopped working on the job. */
+  public boolean hasEnded() { return phase != Phase.PLANNING && phase != Phase.RUNNING && phase != Phase.COMMITTING; }
+}

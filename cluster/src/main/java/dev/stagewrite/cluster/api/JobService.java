@@ -1,28 +1,38 @@
 package dev.stagewrite.cluster.api;
 
 import java.util.function.Consumer;
-
+import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.QueryRequest;
+import java.util.function.Supplier;
 /** What a client asks of a coordinator, in process or over HTTP. */
 public interface JobService {
-  /** Opens or resumes a job and starts running it. Idempotent. */
+  /** Opens, resumes or attaches to a job, and returns as {@link #awaitProgress} does. Idempotent. */
   JobProgress submitJob(JobSubmission submission);
 
   /** Returns a job's progress, after waiting a short time for the job to end. */
   JobProgress awaitProgress(JobKey key);
 
-  /**
-   * Submits a job, reports its progress until it ends, and returns its final progress or throws its
-   * failure.
-   */
+  /** Plans a request and writes nothing. */
+  QueryExplanation explainQuery(QueryRequest request);
+
+  /** Submits a job, reports its progress until it ends, and returns its final progress or throws its failure. */
   default JobProgress runJob(JobSubmission submission, Consumer<JobProgress> listener) {
-    JobProgress progress = submitJob(submission);
-    while (progress.result() == null && progress.failure() == null) {
-      listener.accept(progress);
-      progress = awaitProgress(progress.key());
-    }
-    if (progress.failure() != null) {
-      throw progress.failure().toException();
-    }
+    return awaitEnd(submitJob(submission), listener, () -> {
+      JobProgress progress = awaitProgress(submission.toKey());
+      // The previous coordinator failed before it registered the job.
+      return progress.phase() == JobProgress.Phase.NOT_RUNNING ? submitJob(submission) : progress;
+    });
+  }
+
+  /** Follows a job that another client submitted, as {@link #runJob} does. */
+  default JobProgress followJob(JobKey key, Consumer<JobProgress> listener) {
+    return awaitEnd(awaitProgress(key), listener, () -> awaitProgress(key));
+  }
+
+  private static JobProgress awaitEnd(JobProgress first, Consumer<JobProgress> listener, Supplier<JobProgress> poll) {
+    JobProgress progress = first;
+    while (!progress.hasEnded()) { listener.accept(progress); progress = poll.get(); }
+    if (progress.failure() != null) { throw progress.failure().toException(); }
     listener.accept(progress);
     return progress;
   }

@@ -1,17 +1,20 @@
 package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.query.QueryRequest;
-
 /**
  * A job to run.
  *
- * @param replayFraction the fraction of batches to deliver twice, as an injected fault
- * @param zombieCount the number of extra deliveries that stage after the commit, as an injected
- *     fault
+ * @param shouldCommit false to stage every batch and leave the job open for a later commit
  */
-public record JobSubmission(QueryRequest query, double replayFraction, int zombieCount) {
-  /** Returns a submission without injected faults. */
-  public static JobSubmission of(QueryRequest query) {
-    return new JobSubmission(query, 0, 0);
+public record JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFaults faults) {
+  /** Creates a submission that commits, with injected replays and zombies. */
+  public JobSubmission(QueryRequest query, double replayFraction, int zombieCount) {
+    this(query, true, new InjectedFaults(replayFraction, zombieCount, 0, 0));
   }
+
+  /** Returns a submission that commits, without injected faults. */
+  public static JobSubmission of(QueryRequest query) { return new JobSubmission(query, true, InjectedFaults.NONE); }
+
+  /** Returns the key of the job. */
+  public JobKey toKey() { return new JobKey(query.table(), query.jobId()); }
 }

@@ -1,165 +1,174 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.api.Failure;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import java.util.Deque;
+import java.time.Duration;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.HashSet;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.api.WorkService;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.plan.QueryPlanner;
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.cluster.messages.MessageEndpoint;
 import org.jspecify.annotations.Nullable;
-
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.QueryRequest;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.Set;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import java.util.concurrent.TimeUnit;
+import dev.stagewrite.cluster.messages.WorkerMessage;
 /**
- * Plans jobs, leases their batches to workers, and commits them. Thread-safe; its methods block.
+ * One coordinator of a cluster: active while it holds the lease, and otherwise a standby. Workers stay connected to every coordinator, so a takeover needs no new connection. Thread-safe.
  */
-public final class Coordinator implements JobService, WorkService {
-  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+public final class Coordinator implements JobService, MessageEndpoint<WorkerMessage, CoordinatorMessage>, AutoCloseable {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int THROUGHPUT_SAMPLE_COUNT = 900;
   private final Environment environment;
-  private final Map<JobKey, RunningJob> jobs = new ConcurrentHashMap<>();
-  private final Map<String, Lease> leases = new ConcurrentHashMap<>();
+  private final String name;
+  private final LeaderLease lease;
+  private final EventCounters counters = new EventCounters();
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2, Parallelism.createThreadFactory("stagewrite-lease"));
+  private final Set<WorkerConnection> connections = new HashSet<>();
+  private final Deque<ClusterStatus.ThroughputSample> throughput = new ArrayDeque<>();
+  private volatile @Nullable JobManager manager;
+  private volatile long epoch = CoordinatorMessage.STANDBY_EPOCH;
 
-  private record Lease(Assignment assignment, long renewedAtNanos) {}
-
-  public Coordinator(Environment environment) {
+  /**
+   * Creates a standby.
+   *
+   * @param statePrefix where all coordinators of the cluster keep their lease and job registry
+   * @param name the coordinator's address, which no other running coordinator has
+   */
+  public Coordinator(Environment environment, Location statePrefix, String name) {
     this.environment = environment;
+    this.name = name;
+    this.lease = new LeaderLease(environment, statePrefix, name, new TermListener());
+  }
+
+  /** Starts competing for the lease. */
+  public void startElection() {
+    ThreadPools.scheduleRepeatedly(timer, LeaderLease.POLL_INTERVAL, lease::pollLease);
+    ThreadPools.scheduleRepeatedly(timer, HEARTBEAT_INTERVAL, () -> { sendHeartbeats(); sampleThroughput(); });
   }
 
   @Override
-  public JobProgress submitJob(JobSubmission submission) {
-    JobKey key = new JobKey(submission.query().table(), submission.query().jobId());
-    boolean isResumed =
-        new JobStateMachine(Table.at(environment, key.table()), key.jobId())
-            .findState()
-            .isPresent();
-    JobOpener.OpenedJob opened = new QueryPlanner(environment).openJob(submission.query());
-    Job job = opened.job();
-    if (job == null) {
-      CommitResult result = Committer.getOutcome(key.jobId(), opened.state());
-      return new JobProgress(
-          key,
-          result.batchCount(),
-          result.batchCount(),
-          result.rowCount(),
-          result.sizeBytes(),
-          0,
-          0,
-          result,
-          null);
-    }
-    RunningJob runningJob =
-        jobs.compute(
-            key,
-            (unused, existing) ->
-                existing != null && !existing.hasEnded()
-                    ? existing
-                    : new RunningJob(key, job, submission, isResumed));
-    synchronized (this) {
-      notifyAll();
-    }
-    runningJob.commitIfComplete(System.nanoTime());
-    return runningJob.getProgress();
-  }
+  public JobProgress submitJob(JobSubmission submission) { return callManager(current -> current.submitJob(submission)); }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) {
-    RunningJob job = jobs.get(key);
-    if (job == null) {
-      throw StagewriteException.ofInvalidInput(
-          "This coordinator does not run job '%s'", key.jobId());
-    }
-    try {
-      return job.awaitProgress(POLL_TIMEOUT);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return job.getProgress();
-    }
-  }
+  public JobProgress awaitProgress(JobKey key) { return callManager(current -> current.awaitProgress(key)); }
 
   @Override
-  public WorkResponse exchangeWork(WorkRequest request) {
-    Report report = request.report();
-    if (report != null) {
-      environment.parallelism().executor().execute(() -> applyReport(report));
-    }
-    return new WorkResponse(awaitAssignment());
-  }
+  public QueryExplanation explainQuery(QueryRequest request) { return callManager(current -> current.explainQuery(request)); }
 
   @Override
-  public void renewLeases(Heartbeat heartbeat) {
-    heartbeat
-        .assignmentIds()
-        .forEach(
-            id ->
-                leases.computeIfPresent(
-                    id, (unused, lease) -> new Lease(lease.assignment(), System.nanoTime())));
-    for (Lease lease : leases.values()) {
-      if (System.nanoTime() - lease.renewedAtNanos() > LEASE_TIMEOUT.toNanos()) {
-        applyReport(
-            new Report(
-                lease.assignment(),
-                null,
-                new Failure(
-                    ErrorCode.FAILURE,
-                    "Batch "
-                        + lease.assignment().batchIndex()
-                        + " failed: its worker stopped responding")));
-      }
+  public synchronized Receiver<WorkerMessage> acceptConnection(Consumer<CoordinatorMessage> sender) {
+    WorkerConnection connection = new WorkerConnection(sender);
+    connections.add(connection);
+    connection.attachTerm(manager);
+    return connection;
+  }
+
+  public EventCounters getCounters() { return counters; }
+
+  /** Returns whether this coordinator believes that it holds the lease. */
+  public boolean isActive() { return manager != null; }
+
+  /** Returns the last known holder of the lease; null until the store has answered. */
+  public @Nullable String getActiveName() { return lease.getHolderName(); }
+
+  /** Returns the jobs, the workers and the recent throughput. */
+  public ClusterStatus getStatus() {
+    JobManager current = manager;
+    List<ClusterStatus.ThroughputSample> samples;
+    synchronized (throughput) { samples = List.copyOf(throughput); }
+    return new ClusterStatus(name, current == null ? "standby" : "active", epoch, getActiveName(), current == null ? List.of() : current.getJobStatuses(), current == null ? List.of() : current.getScheduler().getWorkers(), samples);
+  }
+
+  /** Stops, and hands the lease to a standby if the store answers in time. */
+  @Override
+  public void close() {
+    timer.shutdown();
+    CompletableFuture.runAsync(lease::releaseLease, environment.parallelism().executor()).exceptionally(failure -> null)
+        .completeOnTimeout(null, RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    switchTerm(CoordinatorMessage.STANDBY_EPOCH, null);
+  }
+
+  private <T> T callManager(Function<JobManager, T> call) {
+    JobManager current = manager;
+    if (current == null) { throw new NotActiveException(name); }
+    return call.apply(current);
+  }
+
+  private synchronized void switchTerm(long nextEpoch, @Nullable JobManager nextManager) {
+    JobManager previous = manager;
+    manager = nextManager;
+    epoch = nextEpoch;
+    if (previous != null) { previous.stopManager(); }
+    List.copyOf(connections).forEach(connection -> connection.attachTerm(nextManager));
+  }
+
+  private synchronized void sendHeartbeats() {
+    CoordinatorMessage heartbeat = CoordinatorMessage.ofHeartbeat(epoch);
+    List.copyOf(connections).forEach(connection -> connection.sender.accept(heartbeat));
+  }
+
+  private void sampleThroughput() {
+    synchronized (throughput) {
+      throughput.add(new ClusterStatus.ThroughputSample(environment.clock().millis(), counters.getCount(EventCounters.Event.STAGED_BATCHES), counters.getCount(EventCounters.Event.STAGED_ROWS), counters.getCount(EventCounters.Event.STAGED_BYTES)));
+      if (throughput.size() > THROUGHPUT_SAMPLE_COUNT) { throughput.remove(); }
     }
   }
 
-  private void applyReport(Report report) {
-    leases.remove(report.assignment().id());
-    RunningJob job = jobs.get(report.assignment().job());
-    if (job == null || job.hasEnded()) {
-      return;
+  private final class TermListener implements LeaderLease.Listener {
+    @Override
+    public void startTerm(long termEpoch, List<JobEntry> jobs) {
+      counters.incrementCount(EventCounters.Event.TAKEOVERS);
+      JobManager started = new JobManager(environment, termEpoch, counters, () -> lease.renewLease());
+      started.recoverJobs(jobs);
+      switchTerm(termEpoch, started);
     }
-    try {
-      if (report.fragment() != null) {
-        job.addFragment(report.fragment());
-      } else {
-        job.retryBatch(
-            report.assignment().batchIndex(),
-            report.failure() != null
-                ? report.failure()
-                : new Failure(ErrorCode.JOB_ABORTED, "The job has ended"));
-      }
-    } catch (RuntimeException e) {
-      job.retryBatch(report.assignment().batchIndex(), Failure.of(e));
-    }
+
+    @Override
+    public void endTerm() { switchTerm(CoordinatorMessage.STANDBY_EPOCH, null); }
+
+    @Override
+    public List<JobEntry> getJobEntries() { return callManager(JobManager::getJobEntries); }
   }
 
-  private synchronized @Nullable Assignment awaitAssignment() {
-    long deadlineNanos = System.nanoTime() + POLL_TIMEOUT.toNanos();
-    while (System.nanoTime() < deadlineNanos) {
-      for (RunningJob job : jobs.values()) {
-        Assignment assignment = job.pollAssignment();
-        if (assignment != null) {
-          if (!assignment.isZombie()) {
-            leases.put(assignment.id(), new Lease(assignment, System.nanoTime()));
-          }
-          return assignment;
-        }
-      }
-      try {
-        wait(POLL_TIMEOUT.toMillis());
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        break;
-      }
+  /** A worker's connection, which outlives the terms. */
+  private final class WorkerConnection implements Receiver<WorkerMessage> {
+    private final Consumer<CoordinatorMessage> sender;
+    private volatile @Nullable Receiver<WorkerMessage> termReceiver;
+
+    WorkerConnection(Consumer<CoordinatorMessage> sender) { this.sender = sender; }
+
+    void attachTerm(@Nullable JobManager current) {
+      termReceiver = current == null ? null : current.getScheduler().acceptConnection(sender);
+      sender.accept(CoordinatorMessage.ofHeartbeat(epoch));
     }
-    return null;
+
+    @Override
+    public void receiveMessage(WorkerMessage message) {
+      Receiver<WorkerMessage> receiver = termReceiver;
+      if (receiver != null) { receiver.receiveMessage(message); }
+    }
+
+    @Override
+    public void closeConnection() {
+      synchronized (Coordinator.this) { connections.remove(this); }
+      Receiver<WorkerMessage> receiver = termReceiver;
+      if (receiver != null) { receiver.closeConnection(); }
+    }
   }
 }

@@ -1,89 +1,159 @@
 package dev.stagewrite.cluster.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.time.Duration;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.cluster.api.Failure;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import java.io.InputStream;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.api.WorkService;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.StagewriteException;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.StagewriteException;
+import java.net.URI;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+/**
+ * Calls the active coordinator, and finds its successor after a failure. It uses {@link HttpURLConnection}, which loads few classes, because starting the JVM is most of a small job's time. Thread-safe.
+ */
+public final class CoordinatorClient implements JobService {
+  private static final Duration INITIAL_REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MAXIMUM_REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(30);
+  /** How long the client retries while no coordinator has ever answered. */
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private final ClusterAccess access;
+  private final @Nullable SSLSocketFactory socketFactory;
+  private volatile int activeIndex;
+  private volatile boolean hasReachedCoordinator;
 
-/** Calls a remote coordinator. Thread-safe. */
-public final class CoordinatorClient implements JobService, WorkService {
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final String endpoint;
-  private final String token;
-
-  private CoordinatorClient(String endpoint, String token) {
-    this.endpoint = endpoint;
-    this.token = token;
+  public CoordinatorClient(ClusterAccess access) {
+    this.access = access;
+    this.socketFactory = access.trustedCertificates() == null ? null : createSocketFactory(access.trustedCertificates());
   }
 
-  /**
-   * Returns a client for {@code STAGEWRITE_COORDINATORS} and {@code STAGEWRITE_TOKEN}, or empty if
-   * no coordinator is set.
-   */
-  public static Optional<CoordinatorClient> fromVariables(Map<String, String> variables) {
-    return Optional.ofNullable(variables.get("STAGEWRITE_COORDINATORS"))
-        .filter(text -> !text.isBlank())
-        .map(
-            text ->
-                new CoordinatorClient(
-                    text.split(",", -1)[0], variables.getOrDefault("STAGEWRITE_TOKEN", "")));
-  }
+  /** Returns a client for the cluster that {@link ClusterAccess#fromVariables} finds, if any. */
+  public static Optional<CoordinatorClient> fromVariables(Map<String, String> variables) { return ClusterAccess.fromVariables(variables).map(CoordinatorClient::new); }
 
   @Override
-  public JobProgress submitJob(JobSubmission submission) {
-    return call("submit", submission, JobProgress.class);
-  }
+  public JobProgress submitJob(JobSubmission submission) { return callActive("submit", submission, JobProgress.class, Duration.ZERO, submission.toKey()); }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) {
-    return call("progress", key, JobProgress.class);
-  }
+  public JobProgress awaitProgress(JobKey key) { return callActive("progress", key, JobProgress.class, Duration.ZERO, key); }
 
   @Override
-  public WorkResponse exchangeWork(WorkRequest request) {
-    return call("work", request, WorkResponse.class);
-  }
+  public QueryExplanation explainQuery(QueryRequest request) { return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null); }
 
-  @Override
-  public void renewLeases(Heartbeat heartbeat) {
-    call("heartbeat", heartbeat, JsonNode.class);
-  }
-
-  private <T> T call(String name, Object request, Class<T> responseType) {
-    try {
-      HttpResponse<byte[]> response =
-          client.send(
-              HttpRequest.newBuilder(URI.create(endpoint + "/api/v1/" + name))
-                  .header("Authorization", "Bearer " + token)
-                  .header("Content-Type", "application/json")
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encodeValue(request)))
-                  .build(),
-              HttpResponse.BodyHandlers.ofByteArray());
-      if (response.statusCode() != 200) {
-        throw Json.decodeValue(response.body(), Failure.class).toException();
+  /** Calls the coordinators in turn until the active one answers. {@code key} is the job whose outcome a failure leaves unknown. */
+  private <T> T callActive(String operation, Object request, Class<T> responseType, Duration processingTimeout, @Nullable JobKey key) {
+    byte[] body = Json.encodeValue(request);
+    long startNanos = System.nanoTime();
+    Duration timeout = INITIAL_REQUEST_TIMEOUT;
+    boolean mayHaveBeenSent = hasReachedCoordinator;
+    while (true) {
+      List<String> errors = new ArrayList<>();
+      boolean hasTimedOut = false;
+      int firstIndex = activeIndex;
+      for (int offset = 0; offset < access.endpoints().size(); offset++) {
+        int index = (firstIndex + offset) % access.endpoints().size();
+        URI endpoint = access.endpoints().get(index);
+        try {
+          HttpURLConnection connection = openConnection(endpoint.resolve("/api/v1/" + operation), timeout, processingTimeout);
+          mayHaveBeenSent = true;
+          byte[] response = exchangeBodies(connection, body);
+          hasReachedCoordinator = true;
+          if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+            activeIndex = index;
+            return Json.decodeValue(response, responseType);
+          }
+          if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) { throw decodeFailure(connection, response); }
+          errors.add(endpoint + " is not active or cannot reach the store");
+        } catch (IOException e) {
+          if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
+            throw new StagewriteException(ErrorCode.INVALID_INPUT, "The certificate of " + endpoint + " is not trusted; check STAGEWRITE_TLS_CA: " + e.getMessage(), e);
+          }
+          hasTimedOut |= e instanceof SocketTimeoutException;
+          errors.add(endpoint + ": " + e);
+        }
       }
-      return Json.decodeValue(response.body(), responseType);
-    } catch (IOException e) {
-      throw new StagewriteException(
-          ErrorCode.FAILURE, "Cannot reach the coordinator at " + endpoint + ": " + e, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new StagewriteException(
-          ErrorCode.FAILURE, "Interrupted while calling the coordinator", e);
+      if (System.nanoTime() - startNanos > (hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT).toNanos()) {
+        throw describeUnreachable(errors, mayHaveBeenSent ? key : null);
+      }
+      // A slow network looks like a paused coordinator, so each round allows more time.
+      timeout = hasTimedOut ? Collections.min(List.of(timeout.plus(timeout.dividedBy(2)), MAXIMUM_REQUEST_TIMEOUT)) : timeout;
+      Sleeper.SYSTEM.sleep(RETRY_DELAY);
+    }
+  }
+
+  private HttpURLConnection openConnection(URI uri, Duration timeout, Duration processingTimeout) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) { secureConnection.setSSLSocketFactory(socketFactory); }
+    connection.setConnectTimeout((int) timeout.toMillis());
+    connection.setReadTimeout((int) timeout.plus(processingTimeout).toMillis());
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Authorization", "Bearer " + access.token());
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setDoOutput(true);
+    connection.connect();
+    return connection;
+  }
+
+  private static byte[] exchangeBodies(HttpURLConnection connection, byte[] body) throws IOException {
+    try (OutputStream output = connection.getOutputStream()) { output.write(body); }
+    try (InputStream input = connection.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST ? connection.getInputStream() : connection.getErrorStream()) {
+      return input == null ? new byte[0] : input.readAllBytes();
+    }
+  }
+
+  private static StagewriteException decodeFailure(HttpURLConnection connection, byte[] response) throws IOException {
+    return "application/json".equals(connection.getContentType())
+        ? Json.decodeValue(response, Failure.class).toException()
+        : StagewriteException.ofInvalidInput("%s answered %d %s; check STAGEWRITE_COORDINATORS", connection.getURL(), connection.getResponseCode(), connection.getResponseMessage());
+  }
+
+  private static StagewriteException describeUnreachable(List<String> errors, @Nullable JobKey key) {
+    String cause = "No coordinator is available (" + String.join("; ", errors) + ")";
+    return key == null ? new StagewriteException(ErrorCode.FAILURE, cause, null)
+        : StagewriteException.of(ErrorCode.OUTCOME_UNKNOWN, "%s. The job may still commit. To resolve it, repeat this command with --job-id %s, or run: stagewrite job status --table %s --job-id %s", cause, key.jobId(), key.table(), key.jobId());
+  }
+
+  private static SSLSocketFactory createSocketFactory(Path pemFile) {
+    try (InputStream input = Files.newInputStream(pemFile)) {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) { trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate); }
+      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new StagewriteException(ErrorCode.INVALID_INPUT, "STAGEWRITE_TLS_CA names '" + pemFile + "', which holds no PEM certificates: " + e, e);
     }
   }
 }

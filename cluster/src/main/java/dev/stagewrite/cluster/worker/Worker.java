@@ -1,127 +1,238 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.cluster.api.JobKey;
-import dev.stagewrite.cluster.api.WorkService;
-import dev.stagewrite.core.Parallelism;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.execution.BatchRunner;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import dev.stagewrite.cluster.messages.Assignment;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.stagewrite.core.table.Environment;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashMap;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-/** Runs one batch at a time in each of its slots. */
-public final class Worker implements AutoCloseable {
+import java.util.Map;
+import dev.stagewrite.cluster.messages.MessageEndpoint;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.stagewrite.core.Parallelism;
+import java.util.concurrent.ScheduledExecutorService;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import java.util.concurrent.TimeUnit;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+/**
+ * Runs the batches that the active coordinator assigns. It is connected to every coordinator, follows the one with the highest epoch, and keeps running its attempts while there is none. Thread-safe.
+ */
+public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerMessage>, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private final Environment environment;
-  private final WorkService coordinator;
-  private final Path scratchRoot;
-  private final Set<String> runningIds = ConcurrentHashMap.newKeySet();
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-slot"));
-  private volatile boolean isClosed;
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+  private final ScratchDirectory scratch;
+  private final WorkerResources resources;
+  private final ExecutorService attemptThreads = Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
+  private final ScheduledExecutorService senderThread = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-sender"));
+  private final ScheduledExecutorService releaserThread = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-releaser"));
+  private final Object sendLock = new Object();
+  private final List<Link> links = new ArrayList<>();
+  /** The attempts that have neither ended nor been cancelled, oldest first. */
+  private final Map<Long, AttemptTask> tasks = new LinkedHashMap<>();
+  private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
+  private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
+  private @Nullable Link activeLink;
+  private long activeEpoch;
+  private boolean needsRegistration;
+  private boolean isSendScheduled;
+  private boolean isDraining;
+  private long stagedAttemptCount;
+  private long failedAttemptCount;
 
-  /** Starts the slots and the heartbeat. */
-  public Worker(Environment environment, WorkService coordinator, int slotCount, Path scratchRoot) {
-    this.environment = environment;
-    this.coordinator = coordinator;
-    this.scratchRoot = scratchRoot;
-    threads.execute(this::sendHeartbeats);
-    for (int index = 0; index < slotCount; index++) {
-      threads.execute(this::runSlot);
-    }
-  }
+  /**
+   * The state of a worker.
+   *
+   * @param coordinatorCount the coordinators that it is connected to
+   * @param epoch the epoch of the active coordinator; 0 without one
+   * @param loadedJobCount the jobs for which it holds a plan and engines
+   */
+  public record Status(String name, int coordinatorCount, long epoch, boolean isDraining, int slotCount, int busySlotCount, int attemptCount, int loadedJobCount, long stagedAttemptCount, long failedAttemptCount) {}
 
-  private void sendHeartbeats() {
-    while (!isClosed) {
-      try {
-        environment.sleeper().sleep(HEARTBEAT_INTERVAL);
-        coordinator.renewLeases(new WorkService.Heartbeat(List.copyOf(runningIds)));
-      } catch (StagewriteException e) {
-        LOGGER.debug("Heartbeat failed: {}", e.getMessage());
-      }
-    }
-  }
-
-  private void runSlot() {
-    BatchRunner runner = null;
-    JobKey runnerKey = null;
-    WorkService.Report report = null;
-    while (!isClosed) {
-      WorkService.Assignment assignment;
-      try {
-        assignment = coordinator.exchangeWork(new WorkService.WorkRequest(report)).assignment();
-      } catch (StagewriteException e) {
-        environment.sleeper().sleep(RETRY_DELAY);
-        continue;
-      }
-      report = null;
-      if (assignment == null) {
-        continue;
-      }
-      if (assignment.isZombie()) {
-        threads.execute(() -> runZombie(assignment));
-        continue;
-      }
-      runningIds.add(assignment.id());
-      try {
-        if (runner == null || !assignment.job().equals(runnerKey)) {
-          BatchRunner nextRunner = new BatchRunner(loadJob(assignment.job()), scratchRoot);
-          if (runner != null) {
-            runner.close();
-          }
-          runner = nextRunner;
-          runnerKey = assignment.job();
-        }
-        report =
-            new WorkService.Report(
-                assignment, runner.runBatch(assignment.batchIndex(), () -> {}).orElse(null), null);
-      } catch (RuntimeException e) {
-        LOGGER.warn("job={} batch={} failed", assignment.job().jobId(), assignment.batchIndex(), e);
-        report = new WorkService.Report(assignment, null, Failure.of(e));
-      } finally {
-        runningIds.remove(assignment.id());
-      }
-    }
-    if (runner != null) {
-      runner.close();
-    }
-  }
-
-  private void runZombie(WorkService.Assignment assignment) {
-    Job job = loadJob(assignment.job());
-    try (BatchRunner runner = new BatchRunner(job, scratchRoot)) {
-      while (!job.getStateMachine().readState().state().hasEnded()) {
-        environment.sleeper().sleep(RETRY_DELAY);
-      }
-      runner.runBatch(assignment.batchIndex(), () -> {});
-    }
-  }
-
-  private Job loadJob(JobKey key) {
-    return Job.load(Table.at(environment, key.table()), key.jobId());
+  /** Creates a worker without connections. */
+  public Worker(Environment environment, WorkerSettings settings) {
+    scratch = new ScratchDirectory(settings.scratchRoot());
+    resources = WorkerResources.of(environment, settings, scratch.getPath());
+    ThreadPools.scheduleRepeatedly(senderThread, HEARTBEAT_INTERVAL, this::sendMessage);
+    ThreadPools.scheduleRepeatedly(releaserThread, HEARTBEAT_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
   }
 
   @Override
+  public synchronized Receiver<CoordinatorMessage> acceptConnection(Consumer<WorkerMessage> sender) {
+    Link link = new Link(sender);
+    links.add(link);
+    return link;
+  }
+
+  /** Connects to a coordinator of this process that is active in {@code epoch}, and returns once registered. */
+  public void connectInProcess(MessageEndpoint<WorkerMessage, CoordinatorMessage> coordinator, long epoch) {
+    CompletableFuture<Receiver<WorkerMessage>> coordinatorSide = new CompletableFuture<>();
+    Receiver<CoordinatorMessage> workerSide = acceptConnection(message -> coordinatorSide.join().receiveMessage(message));
+    coordinatorSide.complete(coordinator.acceptConnection(workerSide::receiveMessage));
+    workerSide.receiveMessage(CoordinatorMessage.ofHeartbeat(epoch));
+    sendMessage();
+  }
+
+  /** Returns the current state. */
+  public synchronized Status getStatus() {
+    int slotCount = resources.settings().slotCount();
+    return new Status(resources.settings().name(), links.size(), activeEpoch, isDraining, slotCount, slotCount - resources.slots().availablePermits(), tasks.size(), resources.runners().countEntries(), stagedAttemptCount, failedAttemptCount);
+  }
+
+  /** Gives back the batches that have not started, and waits until the others are staged and reported or {@code timeout} has passed. */
+  public void drainAttempts(Duration timeout) {
+    synchronized (this) {
+      isDraining = true;
+      for (AttemptTask task : List.copyOf(tasks.values())) {
+        if (!task.hasTakenSlot() || task.getAssignment().kind() == Assignment.Kind.ZOMBIE) {
+          cancelTask(task.getAssignment().id());
+          unsentReports.put(task.getAssignment(), WorkerMessage.Report.ofReturned(task.getAssignment().id()));
+        }
+      }
+    }
+    sendMessage();
+    long startNanos = System.nanoTime();
+    while (getStatus().attemptCount() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) { Sleeper.SYSTEM.sleep(DRAIN_POLL_INTERVAL); }
+    sendMessage();
+  }
+
+  /** Cancels all attempts and deletes the scratch directory. */
+  @Override
   public void close() {
-    isClosed = true;
-    threads.shutdownNow();
+    synchronized (this) {
+      isDraining = true;
+      List.copyOf(tasks.keySet()).forEach(this::cancelTask);
+      attemptThreads.shutdown();
+    }
+    senderThread.shutdownNow();
+    releaserThread.shutdown();
     try {
-      threads.awaitTermination(1, TimeUnit.MINUTES);
+      attemptThreads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      releaserThread.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    resources.runners().releaseIdleRunners(true);
+    scratch.close();
+  }
+
+  private synchronized void applyMessage(Link link, CoordinatorMessage message) {
+    if (link.epoch != message.epoch()) {
+      link.epoch = message.epoch();
+      selectActiveLink();
+    }
+    if (link.equals(activeLink)) {
+      message.assignments().forEach(this::startTask);
+      message.cancelledIds().forEach(this::cancelTask);
+      message.endedPlans().forEach(resources.runners()::markEnded);
+    }
+  }
+
+  private synchronized void selectActiveLink() {
+    Link selected = activeLink != null && links.contains(activeLink) && activeLink.epoch != CoordinatorMessage.STANDBY_EPOCH ? activeLink : null;
+    for (Link link : links) {
+      if (link.epoch > (selected == null ? CoordinatorMessage.STANDBY_EPOCH : selected.epoch)) { selected = link; }
+    }
+    long selectedEpoch = selected == null ? CoordinatorMessage.STANDBY_EPOCH : selected.epoch;
+    if (!Objects.equals(selected, activeLink) || selectedEpoch != activeEpoch) {
+      activeLink = selected;
+      activeEpoch = selectedEpoch;
+      needsRegistration = true;
+      scheduleSend();
+    }
+  }
+
+  private synchronized void startTask(Assignment assignment) {
+    if (isDraining) {
+      unsentReports.put(assignment, WorkerMessage.Report.ofReturned(assignment.id()));
+      scheduleSend();
+      return;
+    }
+    AttemptTask task = new AttemptTask(assignment, resources, this::addComputed);
+    tasks.put(assignment.id(), task);
+    attemptThreads.execute(() -> task.runAttempt(report -> addReport(assignment, report)));
+  }
+
+  private synchronized void cancelTask(long assignmentId) {
+    AttemptTask task = tasks.remove(assignmentId);
+    if (task != null) { attemptThreads.execute(task::cancelAttempt); }
+  }
+
+  private synchronized void addComputed(WorkerMessage.Computed computed) {
+    unsentComputed.add(computed);
+    scheduleSend();
+  }
+
+  private synchronized void addReport(Assignment assignment, WorkerMessage.Report report) {
+    if (tasks.remove(assignment.id()) == null) { return; }
+    if (report.failure() == null) {
+      stagedAttemptCount++;
+    } else {
+      failedAttemptCount++;
+      LOGGER.info("{} failed: {}", assignment.describeBatch(), report.failure().toSingleLine());
+    }
+    unsentReports.put(assignment, report);
+    scheduleSend();
+  }
+
+  /** Events that occur before the sender thread runs share one message. */
+  private synchronized void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      ThreadPools.scheduleOnce(senderThread, Duration.ZERO, this::sendMessage);
+    }
+  }
+
+  private void sendMessage() {
+    synchronized (sendLock) {
+      Link link;
+      WorkerMessage message;
+      synchronized (this) {
+        isSendScheduled = false;
+        link = activeLink;
+        if (link == null) { return; }
+        message = new WorkerMessage(activeEpoch, needsRegistration ? createRegistration() : null, List.copyOf(unsentComputed), List.copyOf(unsentReports.values()), isDraining);
+        needsRegistration = false;
+        unsentComputed.clear();
+        unsentReports.clear();
+      }
+      link.sender.accept(message);
+    }
+  }
+
+  private WorkerMessage.Registration createRegistration() {
+    List<Assignment> pending = new ArrayList<>();
+    List<Assignment> uploading = new ArrayList<>(unsentReports.keySet());
+    tasks.values().forEach(task -> (task.hasReleasedSlot() ? uploading : pending).add(task.getAssignment()));
+    return new WorkerMessage.Registration(resources.settings().name(), resources.settings().slotCount(), pending, uploading);
+  }
+
+  /** The connection to one coordinator. */
+  private final class Link implements Receiver<CoordinatorMessage> {
+    private final Consumer<WorkerMessage> sender;
+    private long epoch = CoordinatorMessage.STANDBY_EPOCH;
+
+    Link(Consumer<WorkerMessage> sender) { this.sender = sender; }
+
+    @Override
+    public void receiveMessage(CoordinatorMessage message) { applyMessage(this, message); }
+
+    @Override
+    public void closeConnection() {
+      synchronized (Worker.this) {
+        links.remove(this);
+        selectActiveLink();
+      }
     }
   }
 }

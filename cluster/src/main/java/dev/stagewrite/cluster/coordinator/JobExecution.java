@@ -1,0 +1,150 @@
+package dev.stagewrite.cluster.coordinator;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.BitSet;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.commit.Committer;
+import java.util.function.Consumer;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.cluster.scheduling.JobListener;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.scheduling.JobSchedule;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.scheduling.ScheduleStatus;
+import dev.stagewrite.core.StagewriteException;
+/** Drives one open job from its missing batches to its commit. It holds the job's large structures, and is dropped when the job ends. Thread-safe. */
+final class JobExecution implements JobListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobExecution.class);
+  private final TermContext context;
+  private final Job job;
+  private final JobEntry entry;
+  private final Committer committer;
+  private final JobSchedule schedule;
+  private final Consumer<JobProgress> endListener;
+  private final AtomicInteger stagedBatchCount = new AtomicInteger();
+  private final AtomicBoolean isFinishing = new AtomicBoolean();
+  private final AtomicBoolean isCheckingState = new AtomicBoolean();
+  private volatile boolean isStopped;
+
+  /**
+   * Reads what is staged below {@code recoveryLimit}, which is -1 for a new job.
+   *
+   * @param endListener receives the final progress, possibly more than once
+   */
+  JobExecution(TermContext context, JobEntry entry, Job job, String planId, int recoveryLimit, Consumer<JobProgress> endListener) {
+    this.context = context;
+    this.job = job;
+    this.entry = entry;
+    this.endListener = endListener;
+    this.committer = new Committer(job);
+    if (recoveryLimit >= 0) { committer.recoverProgress(recoveryLimit); }
+    BitSet missingIndexes = committer.getMissingIndexes();
+    stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
+    this.schedule = new JobSchedule(new PlanKey(entry.key(), planId), missingIndexes, job.getPlan().intermediateBatchCount(), recoveryLimit, entry.faults(), this);
+  }
+
+  void startExecution() {
+    context.scheduler().addJob(schedule);
+    finishIfComplete(System.nanoTime());
+  }
+
+  /** Stops scheduling, and leaves the job as it is in the store. */
+  void stopExecution() {
+    isStopped = true;
+    context.scheduler().removeJob(schedule);
+  }
+
+  @Override
+  public void collectFragment(Fragment fragment) {
+    long reportedAtNanos = System.nanoTime();
+    context.collectors().execute(() -> addFragment(fragment, reportedAtNanos));
+  }
+
+  @Override
+  public void failJob(Failure failure) { runAsync(() -> endWithFailure(failure)); }
+
+  /** Ends the job in the background if another process has committed or aborted it. */
+  void checkState() {
+    if (!isFinishing.get() && isCheckingState.compareAndSet(false, true)) {
+      runAsync(() -> { try { endIfEndedElsewhere(); } finally { isCheckingState.set(false); } });
+    }
+  }
+
+  JobProgress getProgress() {
+    StagedTotals totals = committer.getTotals();
+    return new JobProgress(entry.key(), isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING, job.getPlan().batchCount(), stagedBatchCount.get(),
+        totals.rowCount(), totals.fileCount(), totals.sizeBytes(), context.scheduler().getReplayCount(schedule), 0, 0, null, null);
+  }
+
+  ScheduleStatus getScheduleStatus() { return context.scheduler().getJobStatus(schedule); }
+
+  int getDispatchLimit() { return context.scheduler().getDispatchLimit(schedule); }
+
+  private void addFragment(Fragment fragment, long reportedAtNanos) {
+    if (isStopped) { return; }
+    try {
+      committer.addFragment(fragment);
+    } catch (RuntimeException | Error e) {
+      context.scheduler().finishCollection(schedule, fragment.batchIndex(), Failure.of(e));
+      return;
+    }
+    stagedBatchCount.incrementAndGet();
+    context.counters().incrementCount(EventCounters.Event.STAGED_BATCHES);
+    context.counters().addCount(EventCounters.Event.STAGED_ROWS, fragment.sumRowCounts());
+    context.counters().addCount(EventCounters.Event.STAGED_BYTES, fragment.sumSizeBytes());
+    finishIfComplete(reportedAtNanos);
+    context.scheduler().finishCollection(schedule, fragment.batchIndex(), null);
+  }
+
+  private void finishIfComplete(long startNanos) {
+    if (stagedBatchCount.get() < job.getPlan().batchCount() || !isFinishing.compareAndSet(false, true)) { return; }
+    runAsync(() -> {
+      try {
+        if (entry.shouldCommit()) {
+          CommitResult result = OutageRetries.callThroughOutage(entry.key(), () -> isStopped, this::commitJob);
+          endListener.accept(getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
+        } else {
+          endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
+        }
+      } catch (RuntimeException | Error e) {
+        endWithFailure(Failure.of(e));
+      }
+    });
+  }
+
+  private CommitResult commitJob() {
+    StagedResultChecker.checkStagedResult(job, committer);
+    return committer.commitJob();
+  }
+
+  /** The cleanup after another process's commit or abort makes batches and checks fail, so that outcome takes precedence. */
+  private void endWithFailure(Failure failure) {
+    if (!endIfEndedElsewhere()) { endListener.accept(getProgress().withPhase(JobProgress.Phase.FAILED, failure)); }
+  }
+
+  private boolean endIfEndedElsewhere() {
+    try {
+      JobState state = job.getStateMachine().findState().map(JobStateMachine.Observation::state).orElse(null);
+      if (state == null || !state.planId().equals(schedule.getPlanId())) {
+        endListener.accept(getProgress().withPhase(JobProgress.Phase.FAILED, new Failure(ErrorCode.FAILURE, "The state of job '" + job.getId() + "' was deleted from " + entry.key().table())));
+        return true;
+      }
+      if (state.hasEnded()) { endListener.accept(ManagedJob.applyOutcome(getProgress(), state)); }
+      return state.hasEnded();
+    } catch (StagewriteException e) {
+      LOGGER.warn("job={} state was not read: {}", job.getId(), Failure.of(e).toSingleLine());
+      return false;
+    }
+  }
+
+  private void runAsync(Runnable task) { context.environment().parallelism().executor().execute(task); }
+}

@@ -1,0 +1,154 @@
+package dev.stagewrite.cluster.coordinator;
+
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import java.time.Duration;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import dev.stagewrite.cluster.api.Failure;
+import java.util.Iterator;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.cluster.api.JobSubmission;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.QueryRequest;
+import java.util.concurrent.ScheduledExecutorService;
+import dev.stagewrite.cluster.scheduling.Scheduler;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.scheduling.WorkerStatus;
+/** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
+final class JobManager implements JobService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobManager.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  /** Lets the losing attempts of an ended job finish, so that one cleanup finds their files. */
+  private static final Duration CLEANUP_DELAY = Duration.ofSeconds(2);
+  private static final int RUNNING_JOB_LIMIT = 256;
+  private static final int RETAINED_JOB_COUNT = 100;
+  private static final int COLLECTOR_THREAD_COUNT = 256;
+  private static final int PLANNER_THREAD_COUNT = 32;
+  private final TermContext context;
+  private final BooleanSupplier saveRegistry;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-scheduler"));
+  private final ScheduledExecutorService cleaner = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-cleaner"));
+  private final Executor planners = ThreadPools.createBoundedExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
+  /** In the order of submission. */
+  private final Map<JobKey, ManagedJob> jobs = Collections.synchronizedMap(new LinkedHashMap<>());
+
+  /** Starts a term. {@code saveRegistry} stores {@link #getJobEntries()} and returns whether it could. */
+  JobManager(Environment environment, long epoch, EventCounters counters, BooleanSupplier saveRegistry) {
+    this.saveRegistry = saveRegistry;
+    Scheduler scheduler = new Scheduler(epoch, System::nanoTime, counters, key -> Optional.ofNullable(jobs.get(key)).ifPresent(ManagedJob::countZombieWrite));
+    this.context = new TermContext(environment, scheduler, counters, ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT));
+    ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
+    ThreadPools.scheduleRepeatedly(timer, STATE_CHECK_INTERVAL, () -> listJobs().forEach(ManagedJob::checkState));
+  }
+
+  Scheduler getScheduler() { return context.scheduler(); }
+
+  /** Continues the jobs of a predecessor in the background. */
+  void recoverJobs(List<JobEntry> entries) {
+    for (JobEntry entry : entries) {
+      ManagedJob job = new ManagedJob(context, entry, this::scheduleCleanup);
+      job.markRegistered();
+      jobs.put(entry.key(), job);
+      planners.execute(job::recoverJob);
+    }
+  }
+
+  @Override
+  public JobProgress submitJob(JobSubmission submission) {
+    JobEntry entry = JobEntry.of(submission);
+    int slotCount = countSlots();
+    ManagedJob job;
+    synchronized (jobs) {
+      ManagedJob existing = jobs.get(entry.key());
+      if (existing != null && !existing.hasEnded()) {
+        existing.checkSameSubmission(entry);
+        job = existing;
+      } else {
+        if (jobs.values().stream().filter(other -> !other.hasEnded()).count() >= RUNNING_JOB_LIMIT) {
+          throw StagewriteException.of(ErrorCode.FAILURE, "Job '%s' was refused: the cluster already runs its limit of %d jobs", entry.key().jobId(), RUNNING_JOB_LIMIT);
+        }
+        ManagedJob created = new ManagedJob(context, entry, this::scheduleCleanup);
+        jobs.remove(entry.key());
+        jobs.put(entry.key(), created);
+        evictEndedJobs();
+        planners.execute(() -> created.openJob(submission.query(), slotCount, saveRegistry));
+        job = created;
+      }
+    }
+    return job.awaitProgress(POLL_TIMEOUT);
+  }
+
+  @Override
+  public JobProgress awaitProgress(JobKey key) {
+    ManagedJob job = jobs.get(key);
+    JobProgress known = job == null ? null : job.awaitProgress(POLL_TIMEOUT);
+    if (known != null && (!known.hasEnded() || known.result() != null)) { return known; }
+    JobProgress progress = known != null ? known : JobProgress.ofEmpty(key, JobProgress.Phase.NOT_RUNNING, new Failure(ErrorCode.INVALID_INPUT,
+        "Job '" + key.jobId() + "' of table " + key.table() + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
+    // A failed submission says nothing about an earlier job with the same id, so its failure stands.
+    if (progress.phase() == JobProgress.Phase.FAILED) { return progress; }
+    return new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId()).findState()
+        .map(JobStateMachine.Observation::state).filter(JobState::hasEnded).map(state -> ManagedJob.applyOutcome(progress, state)).orElse(progress);
+  }
+
+  @Override
+  public QueryExplanation explainQuery(QueryRequest request) { return new QueryPlanner(context.environment(), countSlots()).explainQuery(request); }
+
+  List<JobEntry> getJobEntries() { return listJobs().stream().flatMap(job -> job.findEntry().stream()).toList(); }
+
+  List<JobStatus> getJobStatuses() { return listJobs().stream().map(ManagedJob::getStatus).toList(); }
+
+  /** Runs the cleanups that are due, in the calling thread. */
+  void cleanEndedJobs() { listJobs().forEach(ManagedJob::cleanJob); }
+
+  /** Ends the term. Its jobs stay as they are in the store. */
+  void stopManager() {
+    context.scheduler().stopScheduling();
+    timer.shutdownNow();
+    cleaner.shutdownNow();
+    listJobs().forEach(ManagedJob::stopJob);
+  }
+
+  private int countSlots() { return context.scheduler().getWorkers().stream().mapToInt(WorkerStatus::slotCount).sum(); }
+
+  private List<ManagedJob> listJobs() { synchronized (jobs) { return List.copyOf(jobs.values()); } }
+
+  private void evictEndedJobs() {
+    Iterator<ManagedJob> oldestFirst = jobs.values().iterator();
+    long excessCount = jobs.values().stream().filter(ManagedJob::hasEnded).count() - RETAINED_JOB_COUNT;
+    while (excessCount > 0 && oldestFirst.hasNext()) {
+      ManagedJob job = oldestFirst.next();
+      if (job.hasEnded() && !job.isCleanupDue()) { oldestFirst.remove(); excessCount--; }
+    }
+  }
+
+  private void scheduleCleanup(ManagedJob job) {
+    if (!job.isCleanupDue()) { return; }
+    Duration delay = CLEANUP_DELAY;
+    try {
+      delay = delay.plus(context.environment().store().getListingStaleness(job.getKey().table()));
+    } catch (StagewriteException e) {
+      LOGGER.warn("job={} is cleaned up without waiting for listings: {}", job.getKey().jobId(), Failure.of(e).toSingleLine());
+    }
+    ThreadPools.scheduleOnce(cleaner, delay, job::cleanJob);
+  }
+}

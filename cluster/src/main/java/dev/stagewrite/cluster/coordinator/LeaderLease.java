@@ -1,0 +1,144 @@
+package dev.stagewrite.cluster.coordinator;
+
+import java.util.ArrayDeque;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import java.util.Deque;
+import java.time.Duration;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.Json;
+import java.util.List;
+import dev.stagewrite.core.storage.Location;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import dev.stagewrite.core.storage.ObjectStore;
+import java.util.Objects;
+import java.util.Optional;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.storage.WriteCondition;
+/**
+ * Elects the active coordinator through conditional writes of one object. A standby takes over after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can expire the lease. The lease decides only who does the work: two holders are harmless. Thread-safe.
+ */
+final class LeaderLease {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderLease.class);
+  private static final long MINIMUM_TIMEOUT_MILLIS = 2500;
+  private static final long MAXIMUM_TIMEOUT_MILLIS = 30_000;
+  private static final int POLLS_PER_RENEWAL = 2;
+  private static final int LATENCY_SAMPLE_COUNT = 5;
+  private static final int TIMEOUT_LATENCY_FACTOR = 6;
+  private final ObjectStore store;
+  private final Location location;
+  private final String name;
+  private final String id;
+  private final Listener listener;
+  private final Deque<Long> writeLatenciesMillis = new ArrayDeque<>();
+  private volatile @Nullable ClusterRecord lastRecord;
+  private @Nullable String lastEtag;
+  private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
+  private long pollCount;
+  private long unchangedCount;
+  private boolean hasReadRecord;
+  private boolean isReleased;
+
+  /** The coordinator that the lease belongs to. */
+  interface Listener {
+    void startTerm(long epoch, List<JobEntry> jobs);
+
+    void endTerm();
+
+    List<JobEntry> getJobEntries();
+  }
+
+  LeaderLease(Environment environment, Location statePrefix, String name, Listener listener) {
+    this.store = environment.store();
+    this.location = statePrefix.resolve("lease");
+    this.name = name;
+    this.id = environment.generateUuid();
+    this.listener = listener;
+  }
+
+  /** Returns the name of the last known holder; null until the store has answered. */
+  @Nullable String getHolderName() {
+    ClusterRecord record = lastRecord;
+    return record == null ? null : record.holderName();
+  }
+
+  /** Renews the lease or watches it. Call it with {@link #POLL_INTERVAL} between calls. */
+  synchronized void pollLease() {
+    if (isReleased) { return; }
+    if (isHeld()) {
+      if (++pollCount % POLLS_PER_RENEWAL == 0) { renewLease(); }
+      return;
+    }
+    boolean isFirstRead = !hasReadRecord;
+    ClusterRecord record = readRecord();
+    // At startup, a holder of the same name is the previous process on this address.
+    if (!isHeld() && (record == null || record.holderId() == null || (isFirstRead && record.holderName().equals(name))
+        || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis())) {
+      writeRecord(record == null ? 1 : record.epoch() + 1, id, record == null ? List.of() : record.jobs());
+    }
+  }
+
+  /** Writes the current registry if the lease is held, and returns whether it is still held. */
+  synchronized boolean renewLease() {
+    while (isHeld()) {
+      if (writeRecord(heldEpoch, id, listener.getJobEntries())) { return true; }
+    }
+    return false;
+  }
+
+  /** Gives up the lease for good, so that a standby takes over at once. */
+  synchronized void releaseLease() {
+    isReleased = true;
+    if (isHeld()) { writeRecord(heldEpoch, null, listener.getJobEntries()); }
+  }
+
+  private boolean isHeld() { return heldEpoch != CoordinatorMessage.STANDBY_EPOCH; }
+
+  private @Nullable ClusterRecord readRecord() {
+    StoredObject object = store.getObject(location).orElse(null);
+    ClusterRecord record = object == null ? null : Json.decodeRecord(object.content(), ClusterRecord.class, location);
+    hasReadRecord = true;
+    observeRecord(record, object == null ? null : object.etag());
+    return record;
+  }
+
+  private boolean writeRecord(long epoch, @Nullable String holderId, List<JobEntry> jobs) {
+    ClusterRecord previous = lastRecord;
+    ClusterRecord record = new ClusterRecord(epoch, previous == null ? 1 : previous.revision() + 1, holderId, name, computeTimeoutMillis(), jobs);
+    long startNanos = System.nanoTime();
+    Optional<String> etag = store.putObject(location, Payload.of(Json.encodeRecord(record)), WriteCondition.ifUnchanged(lastEtag));
+    writeLatenciesMillis.add((System.nanoTime() - startNanos) / 1_000_000);
+    if (writeLatenciesMillis.size() > LATENCY_SAMPLE_COUNT) { writeLatenciesMillis.remove(); }
+    if (etag.isEmpty()) {
+      // The condition also fails for a resend of a write that succeeded.
+      return record.equals(readRecord());
+    }
+    observeRecord(record, etag.get());
+    return true;
+  }
+
+  /** Grows with the median write latency, so that a slow network does not cause one takeover after another. */
+  private long computeTimeoutMillis() {
+    long medianMillis = writeLatenciesMillis.stream().sorted().skip(LATENCY_SAMPLE_COUNT / 2).findFirst().orElse(0L);
+    return Math.min(MAXIMUM_TIMEOUT_MILLIS, MINIMUM_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * medianMillis);
+  }
+
+  private void observeRecord(@Nullable ClusterRecord record, @Nullable String etag) {
+    unchangedCount = Objects.equals(etag, lastEtag) ? unchangedCount + 1 : 0;
+    lastEtag = etag;
+    lastRecord = record;
+    boolean isOwn = record != null && id.equals(record.holderId());
+    if (isHeld() && !isOwn) {
+      LOGGER.info("coordinator={} is no longer active after epoch={}", name, heldEpoch);
+      heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
+      listener.endTerm();
+    } else if (!isHeld() && record != null && isOwn) {
+      LOGGER.info("coordinator={} is active in epoch={} with jobCount={}", name, record.epoch(), record.jobs().size());
+      heldEpoch = record.epoch();
+      listener.startTerm(record.epoch(), record.jobs());
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import java.util.concurrent.Executor;
+import dev.stagewrite.cluster.scheduling.Scheduler;
+/**
+ * What the jobs of one coordinator term share.
+ *
+ * @param collectors the bounded pool that passes records to committers
+ */
+record TermContext(Environment environment, Scheduler scheduler, EventCounters counters, Executor collectors) {}

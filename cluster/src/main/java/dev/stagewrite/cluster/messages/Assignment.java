@@ -1,0 +1,26 @@
+package dev.stagewrite.cluster.messages;
+
+/**
+ * One delivery of a batch to a worker.
+ *
+ * @param mayBeStaged whether the worker looks for the batch's record before it runs the batch
+ * @param delayMillis an injected wait before staging
+ */
+public record Assignment(long id, PlanKey plan, int batchIndex, Kind kind, boolean mayBeStaged, long delayMillis) {
+  /** How the attempt runs. */
+  public enum Kind {
+    REGULAR,
+    /** Runs in a child process, because the batch may have crashed a worker. */
+    ISOLATED,
+    /** Injected: one of two attempts of a batch, which is not cancelled when it loses. */
+    REPLAYED,
+    /** Injected: uploads and stages only after the job has ended. */
+    ZOMBIE
+  }
+
+  /** Returns whether the attempt is an injected fault, which runs to its end. */
+  public boolean survivesLosing() { return kind == Kind.REPLAYED || kind == Kind.ZOMBIE; }
+
+  /** Returns the prefix of log lines about the attempt. */
+  public String describeBatch() { return "job=" + plan.job().jobId() + " batch=" + batchIndex; }
+}
