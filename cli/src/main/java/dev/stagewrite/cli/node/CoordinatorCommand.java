@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.node;
 
+import dev.stagewrite.cluster.catalog.TableCatalog;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import dev.stagewrite.cluster.coordinator.Coordinator;

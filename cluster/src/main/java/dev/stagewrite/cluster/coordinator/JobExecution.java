@@ -36,25 +36,27 @@ final class JobExecution implements JobListener {
   private volatile boolean isStopped;
 
   /**
-   * Reads what is staged below {@code recoveryLimit}, which is -1 for a new job.
-   *
-   * @param endListener receives the final progress, possibly more than once
+   * Reads what is staged, unless the job is new.
+*
+* @param dispatchLimit the bound of the indexes that may have run before; -1 for a new job
+* @param endListener receives the final progress, possibly more than once
    */
-  JobExecution(TermContext context, JobEntry entry, Job job, String planId, int recoveryLimit, Consumer<JobProgress> endListener) {
+  JobExecution(TermContext context, JobEntry entry, Job job, String planId, int dispatchLimit, Consumer<JobProgress> endListener) {
     this.context = context;
     this.job = job;
     this.entry = entry;
     this.endListener = endListener;
     this.committer = new Committer(job);
-    if (recoveryLimit >= 0) { committer.recoverProgress(recoveryLimit); }
+    if (dispatchLimit >= 0) { committer.recoverStartedRanges(); }
     BitSet missingIndexes = committer.getMissingIndexes();
     stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
-    this.schedule = new JobSchedule(new PlanKey(entry.key(), planId), missingIndexes, job.getPlan().intermediateBatchCount(), recoveryLimit, entry.faults(), this);
+    this.schedule = new JobSchedule(new PlanKey(entry.key(), planId), missingIndexes, job.getPlan().intermediateBatchCount(), dispatchLimit, entry.faults(), this);
   }
 
   void startExecution() {
     context.scheduler().addJob(schedule);
-    finishIfComplete(System.nanoTime());
+    runAsync(committer::prepareCommit);
+finishIfComplete(System.nanoTime());
   }
 
   /** Stops scheduling, and leaves the job as it is in the store. */
@@ -80,7 +82,7 @@ final class JobExecution implements JobListener {
   }
 
   JobProgress getProgress() {
-    StagedTotals totals = committer.getTotals();
+    StagedTotals totals = committer.getStagedTotals();
     return new JobProgress(entry.key(), isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING, job.getPlan().batchCount(), stagedBatchCount.get(),
         totals.rowCount(), totals.fileCount(), totals.sizeBytes(), context.scheduler().getReplayCount(schedule), 0, 0, null, null);
   }
@@ -110,8 +112,8 @@ final class JobExecution implements JobListener {
     runAsync(() -> {
       try {
         if (entry.shouldCommit()) {
-          CommitResult result = OutageRetries.callThroughOutage(entry.key(), () -> isStopped, this::commitJob);
-          endListener.accept(getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
+          Consumer<CommitResult> announceResult = result -> endListener.accept(getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
+ announceResult.accept(OutageRetries.callThroughOutage(entry.key(), () -> isStopped, () -> commitJob(announceResult)));
         } else {
           endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
         }
@@ -121,9 +123,9 @@ final class JobExecution implements JobListener {
     });
   }
 
-  private CommitResult commitJob() {
+  private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
     StagedResultChecker.checkStagedResult(job, committer);
-    return committer.commitJob();
+    return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
   }
 
   /** The cleanup after another process's commit or abort makes batches and checks fail, so that outcome takes precedence. */

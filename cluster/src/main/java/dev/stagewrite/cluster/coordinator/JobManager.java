@@ -34,7 +34,7 @@ import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
-  private static final Logger LOGGER = LoggerFactory.getLogger(JobManager.class);
+  private static final int CLEANER_THREAD_COUNT = 4;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
   /** Lets the losing attempts of an ended job finish, so that one cleanup finds their files. */
@@ -46,7 +46,7 @@ final class JobManager implements JobService {
   private final TermContext context;
   private final BooleanSupplier saveRegistry;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-scheduler"));
-  private final ScheduledExecutorService cleaner = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-cleaner"));
+  private final Executor cleaners = ThreadPools.createBoundedExecutor("stagewrite-cleaner", CLEANER_THREAD_COUNT);
   private final Executor planners = ThreadPools.createBoundedExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
   /** In the order of submission. */
   private final Map<JobKey, ManagedJob> jobs = Collections.synchronizedMap(new LinkedHashMap<>());
@@ -94,20 +94,21 @@ final class JobManager implements JobService {
         job = created;
       }
     }
-    return job.awaitProgress(POLL_TIMEOUT);
-  }
+    JobProgress progress = job.awaitProgress(POLL_TIMEOUT);
+if (progress.hasEnded() && !job.isOpened()) {
+// A refused submission must not hide an earlier job with the same id.
+jobs.remove(entry.key(), job); }
+return progress; }
 
-  @Override
+@Override
   public JobProgress awaitProgress(JobKey key) {
     ManagedJob job = jobs.get(key);
     JobProgress known = job == null ? null : job.awaitProgress(POLL_TIMEOUT);
-    if (known != null && (!known.hasEnded() || known.result() != null)) { return known; }
+    // Another process can still end a job that is staged, or that stopped after it was opened.
+    if (job != null && known != null && (!known.hasEnded() || known.result() != null || !job.isOpened())) { return known; }
     JobProgress progress = known != null ? known : JobProgress.ofEmpty(key, JobProgress.Phase.NOT_RUNNING, new Failure(ErrorCode.INVALID_INPUT,
         "Job '" + key.jobId() + "' of table " + key.table() + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
-    // A failed submission says nothing about an earlier job with the same id, so its failure stands.
-    if (progress.phase() == JobProgress.Phase.FAILED) { return progress; }
-    return new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId()).findState()
-        .map(JobStateMachine.Observation::state).filter(JobState::hasEnded).map(state -> ManagedJob.applyOutcome(progress, state)).orElse(progress);
+    return new JobInspector(Table.at(context.environment(), key.table())).findOutcome(key.jobId()).map(state -> ManagedJob.applyOutcome(progress, state)).orElse(progress);
   }
 
   @Override
@@ -124,7 +125,7 @@ final class JobManager implements JobService {
   void stopManager() {
     context.scheduler().stopScheduling();
     timer.shutdownNow();
-    cleaner.shutdownNow();
+    
     listJobs().forEach(ManagedJob::stopJob);
   }
 
@@ -142,13 +143,6 @@ final class JobManager implements JobService {
   }
 
   private void scheduleCleanup(ManagedJob job) {
-    if (!job.isCleanupDue()) { return; }
-    Duration delay = CLEANUP_DELAY;
-    try {
-      delay = delay.plus(context.environment().store().getListingStaleness(job.getKey().table()));
-    } catch (StagewriteException e) {
-      LOGGER.warn("job={} is cleaned up without waiting for listings: {}", job.getKey().jobId(), Failure.of(e).toSingleLine());
-    }
-    ThreadPools.scheduleOnce(cleaner, delay, job::cleanJob);
+    ThreadPools.scheduleOnce(timer, CLEANUP_DELAY, () -> cleaners.execute(job::cleanJob));
   }
 }

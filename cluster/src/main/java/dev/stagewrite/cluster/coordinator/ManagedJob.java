@@ -98,8 +98,8 @@ final class ManagedJob {
     }
   }
 
-  private void startExecution(Job job, JobState state, int recoveryLimit) {
-    JobExecution started = new JobExecution(context, entry, job, state.planId(), recoveryLimit, this::endJob);
+  private void startExecution(Job job, JobState state, int dispatchLimit) {
+    JobExecution started = new JobExecution(context, entry, job, state.planId(), dispatchLimit, this::endJob);
     JobProgress progress = started.getProgress();
     LOGGER.info("job={} runs with batchCount={} stagedBatchCount={} table={}", job.getId(), progress.batchCount(), progress.stagedBatchCount(), entry.key().table());
     execution = started;
@@ -140,7 +140,7 @@ final class ManagedJob {
   void cleanJob() {
     if (!isCleanupDue) { return; }
     try {
-      OutageRetries.callThroughOutage(entry.key(), Thread.currentThread()::isInterrupted, () -> new GarbageCollector(getTable()).collectJob(entry.key().jobId()));
+      OutageRetries.callThroughOutage(entry.key(), Thread.currentThread()::isInterrupted, () -> new GarbageCollector(getTable()).collectJob(entry.key().jobId(), false));
       context.counters().incrementCount(EventCounters.Event.CLEANED_JOBS);
     } catch (RuntimeException e) {
       LOGGER.warn("job={} was not cleaned up; run 'stagewrite gc': {}", entry.key().jobId(), Failure.of(e).toSingleLine());
@@ -163,11 +163,13 @@ final class ManagedJob {
         : Optional.empty();
   }
 
-  JobKey getKey() { return entry.key(); }
+  
 
   boolean hasEnded() { return finalProgress != null; }
 
-  boolean isCleanupDue() { return isCleanupDue; }
+  boolean isOpened() { return isOpened; }
+
+boolean isCleanupDue() { return isCleanupDue; }
 
   void countZombieWrite() { zombieWriteCount.incrementAndGet(); }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.http;
 
+import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.ClusterStatus;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
@@ -72,11 +73,7 @@ public final class CoordinatorServer implements AutoCloseable {
       clientThreads.execute(() -> {
         try {
           NodeServer.sendJson(context, 200, operation.apply(Json.decodeValue(body, requestType)));
-        } catch (NotActiveException e) {
-          NodeServer.sendJson(context, 503, new Failure(ErrorCode.FAILURE, String.valueOf(e.getMessage())));
-        } catch (RuntimeException e) {
-          Failure failure = Failure.of(e);
-          NodeServer.sendJson(context, switch (failure.code()) { case INVALID_INPUT -> 400; case STORE_UNAVAILABLE -> 503; default -> 500; }, failure);
+        } catch (RuntimeException e) { NodeServer.sendFailure(context, e);
         }
       });
     });

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.http;
 
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.coordinator.NotActiveException;
 import java.util.concurrent.CompletionException;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
@@ -55,7 +57,16 @@ final class NodeServer implements AutoCloseable {
     context.response().setStatusCode(statusCode).putHeader("Content-Type", "application/json").end(Buffer.buffer(Json.encodeValue(value)));
   }
 
-  Vertx getVertx() { return vertx; }
+  /** Answers with a {@link Failure}. Status 503 tells a client to try again, here or on another coordinator. */
+static void sendFailure(RoutingContext context, Throwable thrown) {
+  Failure failure = describeFailure(thrown);
+  boolean isRetryable = thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
+  sendJson(context, isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? 400 : 500, failure);
+}
+
+static Failure describeFailure(Throwable thrown) { return Failure.of(thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown); }
+
+Vertx getVertx() { return vertx; }
 
   Router getRouter() { return router; }
 

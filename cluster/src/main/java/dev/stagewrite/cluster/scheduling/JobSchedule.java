@@ -146,7 +146,9 @@ public final class JobSchedule {
     return attempt.hasStarted && nowNanos - attempt.startedAtNanos > timings.getStragglerThresholdNanos() * attemptCount * attemptCount + allowanceNanos;
   }
 
-  int getCursor() { return cursor; }
+  public String getPlanId() { return plan.planId(); }
+
+int getCursor() { return cursor; }
 
   int getReplayCount() { return replayCount; }
 
