@@ -1,23 +1,43 @@
 package dev.stagewrite.cli.job;
 
-import dev.stagewrite.core.job.CommitResult;
-import java.util.function.Function;
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.core.job.CommitResult;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What {@code run} and {@code job follow} print.
  *
  * @param status committed or staged
  * @param version null unless the job is committed
  */
-record JobReport(String jobId, String status, @Nullable Long version, int batchCount, long rowCount, long fileCount, long sizeBytes, int replayCount) {
-  /** Shows a progress bar while {@code wait} runs, and returns the report of the progress that it returns. */
+record JobReport(
+    String jobId,
+    String status,
+    @Nullable Long version,
+    int batchCount,
+    long rowCount,
+    long fileCount,
+    long sizeBytes,
+    int replayCount) {
+  /**
+   * Shows a progress bar while {@code wait} runs, and returns the report of the progress that it
+   * returns.
+   */
   static JobReport awaitReport(Function<ProgressBar, JobProgress> wait) {
     try (ProgressBar bar = ProgressBar.onStandardError()) {
       JobProgress progress = wait.apply(bar);
       CommitResult result = progress.result();
-      return new JobReport(progress.key().jobId(), progress.phase().name().toLowerCase(Locale.ROOT), result == null ? null : result.version(), progress.batchCount(), progress.rowCount(), progress.fileCount(), progress.sizeBytes(), progress.replayCount());
+      return new JobReport(
+          progress.key().jobId(),
+          progress.phase().name().toLowerCase(Locale.ROOT),
+          result == null ? null : result.version(),
+          progress.batchCount(),
+          progress.rowCount(),
+          progress.fileCount(),
+          progress.sizeBytes(),
+          progress.replayCount());
     }
   }
 }

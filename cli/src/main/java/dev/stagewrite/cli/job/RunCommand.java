@@ -1,46 +1,76 @@
 package dev.stagewrite.cli.job;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import dev.stagewrite.cluster.http.CoordinatorClient;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import java.io.IOException;
-import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import java.util.Optional;
-import dev.stagewrite.cli.common.OutputOption;
-import dev.stagewrite.cli.common.Units;
-import dev.stagewrite.cluster.worker.WorkerSettings;
+
 /** Runs a query and publishes its result. */
-@Command(name = "run", description = {"Runs a query and publishes its result as one table version.", "It runs on the cluster in STAGEWRITE_COORDINATORS, and otherwise in this process. Repeating it with the same --job-id attaches to the job, resumes it or reports its outcome."},
-    footer = {"%nExample:", "  stagewrite run --sql 'SELECT * FROM events WHERE weight > 0' \\", "    --input events=s3://warehouse/events --table s3://warehouse/shipments"})
+@Command(
+    name = "run",
+    description = {
+      "Runs a query and publishes its result as one table version.",
+      "It runs on the cluster in STAGEWRITE_COORDINATORS, and otherwise in this process. Repeating it with the same --job-id attaches to the job, resumes it or reports its outcome."
+    },
+    footer = {
+      "%nExample:",
+      "  stagewrite run --sql 'SELECT * FROM events WHERE weight > 0' \\",
+      "    --input events=s3://warehouse/events --table s3://warehouse/shipments"
+    })
 public final class RunCommand implements Callable<Integer> {
   @Mixin private QueryOptions query;
 
-  @Option(names = "--dry-run", description = "Prints the query's class, batch count and schema, and writes nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Prints the query's class, batch count and schema, and writes nothing.")
   private boolean isDryRun;
 
-  @Option(names = "--no-commit", description = "Stages every batch and reports the row count; 'job commit' publishes later.")
+  @Option(
+      names = "--no-commit",
+      description = "Stages every batch and reports the row count; 'job commit' publishes later.")
   private boolean skipsCommit;
 
-  @Option(names = "--slots", paramLabel = "COUNT", description = "Without a cluster: batches that compute at one time (default: the number of cores).")
+  @Option(
+      names = "--slots",
+      paramLabel = "COUNT",
+      description =
+          "Without a cluster: batches that compute at one time (default: the number of cores).")
   private int slotCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--inject-replays", paramLabel = "FRACTION", description = "For tests: runs this fraction of the batches twice.")
+  @Option(
+      names = "--inject-replays",
+      paramLabel = "FRACTION",
+      description = "For tests: runs this fraction of the batches twice.")
   private double replayFraction;
 
-  @Option(names = "--inject-zombies", paramLabel = "COUNT", description = "For tests: adds attempts that write after the commit.")
+  @Option(
+      names = "--inject-zombies",
+      paramLabel = "COUNT",
+      description = "For tests: adds attempts that write after the commit.")
   private int zombieCount;
 
-  @Option(names = "--inject-delays", paramLabel = "FRACTION", description = "For tests: delays the first attempt of this fraction of the batches.")
+  @Option(
+      names = "--inject-delays",
+      paramLabel = "FRACTION",
+      description = "For tests: delays the first attempt of this fraction of the batches.")
   private double delayFraction;
 
-  @Option(names = "--injected-delay", paramLabel = "DURATION", description = "The length of an injected delay (default 5s).")
+  @Option(
+      names = "--injected-delay",
+      paramLabel = "DURATION",
+      description = "The length of an injected delay (default 5s).")
   private String delay = "5s";
 
   @Mixin private OutputOption output;
@@ -48,20 +78,30 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Optional<CoordinatorClient> client = CoordinatorClient.fromVariables(System.getenv());
-    if (client.isEmpty()) { Engine.preloadLibrary(); }
-    InjectedFaults faults = new InjectedFaults(replayFraction, zombieCount, delayFraction, Units.parseDuration(delay).toMillis());
+    if (client.isEmpty()) {
+      Engine.preloadLibrary();
+    }
+    InjectedFaults faults =
+        new InjectedFaults(
+            replayFraction, zombieCount, delayFraction, Units.parseDuration(delay).toMillis());
     JobSubmission submission = new JobSubmission(query.toRequest(), !skipsCommit, faults);
     if (client.isPresent()) {
       runSubmission(client.get(), submission);
       return 0;
     }
-    try (InProcessCluster cluster = new InProcessCluster(Environment.fromVariables(System.getenv()), WorkerSettings.of("in-process", slotCount, Engine.getDefaultScratchRoot()))) {
+    try (InProcessCluster cluster =
+        new InProcessCluster(
+            Environment.fromVariables(System.getenv()),
+            WorkerSettings.of("in-process", slotCount, Engine.getDefaultScratchRoot()))) {
       runSubmission(cluster, submission);
     }
     return 0;
   }
 
   private void runSubmission(JobService service, JobSubmission submission) {
-    output.printResult(isDryRun ? service.explainQuery(submission.query()) : JobReport.awaitReport(bar -> service.runJob(submission, bar)));
+    output.printResult(
+        isDryRun
+            ? service.explainQuery(submission.query())
+            : JobReport.awaitReport(bar -> service.runJob(submission, bar)));
   }
 }

@@ -1,30 +1,46 @@
 package dev.stagewrite.cli.node;
 
 import dev.stagewrite.cluster.catalog.TableCatalog;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.http.CoordinatorServer;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
+import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.stagewrite.cluster.http.ServerSettings;
+
 /** Runs one coordinator. */
-@Command(name = "coordinator", description = {"Runs one coordinator, with the REST catalog and the status page.", "Of the coordinators that share --state, one is active and the others are standbys."},
-    footer = {"%nExample:", "  STAGEWRITE_TOKEN=secret stagewrite coordinator --host 0.0.0.0 --port 8100"})
+@Command(
+    name = "coordinator",
+    description = {
+      "Runs one coordinator, with the REST catalog and the status page.",
+      "Of the coordinators that share --state, one is active and the others are standbys."
+    },
+    footer = {
+      "%nExample:",
+      "  STAGEWRITE_TOKEN=secret stagewrite coordinator --host 0.0.0.0 --port 8100"
+    })
 public final class CoordinatorCommand implements Callable<Integer> {
   @Mixin private ListenOptions listen;
 
   @Option(names = "--port", paramLabel = "PORT", description = "The HTTP port (default 8100).")
   private int port = 8100;
 
-  @Option(names = "--state", paramLabel = "LOCATION", description = "Where the lease and the job registry are kept (default s3://warehouse/_cluster).")
+  @Option(
+      names = "--state",
+      paramLabel = "LOCATION",
+      description =
+          "Where the lease and the job registry are kept (default s3://warehouse/_cluster).")
   private String state = "s3://warehouse/_cluster";
 
-  @Option(names = "--warehouse", paramLabel = "LOCATION", description = "The tables that the REST catalog serves (default s3://warehouse).")
+  @Option(
+      names = "--warehouse",
+      paramLabel = "LOCATION",
+      description = "The tables that the REST catalog serves (default s3://warehouse).")
   private String warehouse = "s3://warehouse";
 
   @Override
@@ -32,11 +48,19 @@ public final class CoordinatorCommand implements Callable<Integer> {
     ServerSettings settings = listen.toSettings(port);
     Engine.preloadLibrary();
     Environment environment = Environment.fromVariables(System.getenv());
-    Coordinator coordinator = new Coordinator(environment, Location.parse(state), listen.getNodeName(port));
-    CoordinatorServer server = new CoordinatorServer(coordinator, new TableCatalog(environment, Location.parse(warehouse)), settings);
-    LoggerFactory.getLogger(CoordinatorCommand.class).info("Listening on {}:{}", settings.host(), server.getPort());
+    Coordinator coordinator =
+        new Coordinator(environment, Location.parse(state), listen.getNodeName(port));
+    CoordinatorServer server =
+        new CoordinatorServer(
+            coordinator, new TableCatalog(environment, Location.parse(warehouse)), settings);
+    LoggerFactory.getLogger(CoordinatorCommand.class)
+        .info("Listening on {}:{}", settings.host(), server.getPort());
     coordinator.startElection();
-    ListenOptions.runUntilTerminated(() -> { coordinator.close(); server.close(); });
+    ListenOptions.runUntilTerminated(
+        () -> {
+          coordinator.close();
+          server.close();
+        });
     return 0;
   }
 }

@@ -1,55 +1,99 @@
 package dev.stagewrite.cli.node;
 
-import java.util.concurrent.Callable;
-import dev.stagewrite.cluster.http.ClusterAccess;
-import picocli.CommandLine.Command;
-import java.time.Duration;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import dev.stagewrite.cluster.http.ServerSettings;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.cli.common.Units;
-import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
+import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** Runs one worker. */
-@Command(name = "worker", description = {"Runs one worker for the coordinators in STAGEWRITE_COORDINATORS.", "On SIGTERM it gives back the batches that it has not started, and finishes the others."},
-    footer = {"%nExample:", "  export STAGEWRITE_COORDINATORS=http://first:8100,http://second:8100", "  STAGEWRITE_TOKEN=secret stagewrite worker --directory /scratch --port 8200"})
+@Command(
+    name = "worker",
+    description = {
+      "Runs one worker for the coordinators in STAGEWRITE_COORDINATORS.",
+      "On SIGTERM it gives back the batches that it has not started, and finishes the others."
+    },
+    footer = {
+      "%nExample:",
+      "  export STAGEWRITE_COORDINATORS=http://first:8100,http://second:8100",
+      "  STAGEWRITE_TOKEN=secret stagewrite worker --directory /scratch --port 8200"
+    })
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin private ListenOptions listen;
 
-  @Option(names = "--port", paramLabel = "PORT", description = "The port for health and metrics (default: a free one).")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The port for health and metrics (default: a free one).")
   private int port;
 
-  @Option(names = "--slots", paramLabel = "COUNT", description = "Batches that compute at one time (default: the number of cores).")
+  @Option(
+      names = "--slots",
+      paramLabel = "COUNT",
+      description = "Batches that compute at one time (default: the number of cores).")
   private int slotCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--directory", paramLabel = "DIRECTORY", description = "The parent of the scratch directory (default: the temporary directory).")
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description = "The parent of the scratch directory (default: the temporary directory).")
   private Path directory = Engine.getDefaultScratchRoot();
 
-  @Option(names = "--slot-memory", paramLabel = "SIZE", description = "Engine memory of one slot (default: half of the machine's, divided by the slots).")
+  @Option(
+      names = "--slot-memory",
+      paramLabel = "SIZE",
+      description =
+          "Engine memory of one slot (default: half of the machine's, divided by the slots).")
   private @Nullable String slotMemory;
 
-  @Option(names = "--drain-timeout", paramLabel = "DURATION", description = "How long running batches may take after SIGTERM (default 25s).")
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "DURATION",
+      description = "How long running batches may take after SIGTERM (default 25s).")
   private String drainTimeout = "25s";
 
   @Override
   public Integer call() throws InterruptedException {
-    ClusterAccess access = ClusterAccess.fromVariables(System.getenv()).orElseThrow(() -> StagewriteException.ofInvalidInput("The environment variable STAGEWRITE_COORDINATORS must be set"));
+    ClusterAccess access =
+        ClusterAccess.fromVariables(System.getenv())
+            .orElseThrow(
+                () ->
+                    StagewriteException.ofInvalidInput(
+                        "The environment variable STAGEWRITE_COORDINATORS must be set"));
     ServerSettings serverSettings = listen.toSettings(port);
     Duration timeout = Units.parseDuration(drainTimeout);
     String name = listen.getNodeName(port);
-    WorkerSettings settings = slotMemory == null ? WorkerSettings.of(name, slotCount, directory) : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
+    WorkerSettings settings =
+        slotMemory == null
+            ? WorkerSettings.of(name, slotCount, directory)
+            : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
     Engine.preloadLibrary();
     Worker worker = new Worker(Environment.fromVariables(System.getenv()), settings);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
-    LoggerFactory.getLogger(WorkerCommand.class).info("Listening on {}:{} with slotCount={}", serverSettings.host(), server.getPort(), slotCount);
-    ListenOptions.runUntilTerminated(() -> { worker.drainAttempts(timeout); server.close(); worker.close(); });
+    LoggerFactory.getLogger(WorkerCommand.class)
+        .info(
+            "Listening on {}:{} with slotCount={}",
+            serverSettings.host(),
+            server.getPort(),
+            slotCount);
+    ListenOptions.runUntilTerminated(
+        () -> {
+          worker.drainAttempts(timeout);
+          server.close();
+          worker.close();
+        });
     return 0;
   }
 }

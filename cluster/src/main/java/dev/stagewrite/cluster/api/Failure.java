@@ -2,16 +2,22 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+
 /** A failure in transferable form. */
 public record Failure(ErrorCode code, String message) {
   /** Describes a failure of any type. */
   public static Failure of(Throwable failure) {
-    return new Failure(StagewriteException.getCodeOf(failure), StagewriteException.describeFailure(failure));
+    return new Failure(
+        StagewriteException.getCodeOf(failure), StagewriteException.describeFailure(failure));
   }
 
   /** Returns an exception with this code and message. */
-  public StagewriteException toException() { return new StagewriteException(code, message, null); }
+  public StagewriteException toException() {
+    return new StagewriteException(code, message, null);
+  }
 
   /** Returns the message without line breaks, for a log. */
-  public String toSingleLine() { return message.replaceAll("\\s*\\R\\s*", " "); }
+  public String toSingleLine() {
+    return message.replaceAll("\\s*\\R\\s*", " ");
+  }
 }

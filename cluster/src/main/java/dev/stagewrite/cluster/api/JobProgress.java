@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.job.CommitResult;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A job as its coordinator sees it.
  *
@@ -12,8 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param result present if {@code phase} is COMMITTED
  * @param failure present if {@code phase} is FAILED or NOT_RUNNING
  */
-public record JobProgress(JobKey key, Phase phase, int batchCount, int stagedBatchCount, long rowCount, long fileCount, long sizeBytes,
-    int replayCount, int zombieWriteCount, double commitLatencyMillis, @Nullable CommitResult result, @Nullable Failure failure) {
+public record JobProgress(
+    JobKey key,
+    Phase phase,
+    int batchCount,
+    int stagedBatchCount,
+    long rowCount,
+    long fileCount,
+    long sizeBytes,
+    int replayCount,
+    int zombieWriteCount,
+    double commitLatencyMillis,
+    @Nullable CommitResult result,
+    @Nullable Failure failure) {
   /** The phases of a job on a coordinator. */
   public enum Phase {
     /** The plan is being written or loaded. A successor may not know the job yet. */
@@ -36,19 +48,57 @@ public record JobProgress(JobKey key, Phase phase, int batchCount, int stagedBat
 
   /** Returns a copy in another phase. */
   public JobProgress withPhase(Phase nextPhase, @Nullable Failure cause) {
-    return new JobProgress(key, nextPhase, batchCount, stagedBatchCount, rowCount, fileCount, sizeBytes, replayCount, zombieWriteCount, commitLatencyMillis, result, cause);
+    return new JobProgress(
+        key,
+        nextPhase,
+        batchCount,
+        stagedBatchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        replayCount,
+        zombieWriteCount,
+        commitLatencyMillis,
+        result,
+        cause);
   }
 
   /** Returns a copy in the phase COMMITTED, with the counts of {@code commit}. */
   public JobProgress withResult(CommitResult commit, double latencyMillis) {
-    return new JobProgress(key, Phase.COMMITTED, commit.batchCount(), commit.batchCount(), commit.rowCount(), commit.fileCount(), commit.sizeBytes(), replayCount, zombieWriteCount, latencyMillis, commit, null);
+    return new JobProgress(
+        key,
+        Phase.COMMITTED,
+        commit.batchCount(),
+        commit.batchCount(),
+        commit.rowCount(),
+        commit.fileCount(),
+        commit.sizeBytes(),
+        replayCount,
+        zombieWriteCount,
+        latencyMillis,
+        commit,
+        null);
   }
 
   /** Returns a copy with another {@code zombieWriteCount}. */
   public JobProgress withZombieWriteCount(int count) {
-    return new JobProgress(key, phase, batchCount, stagedBatchCount, rowCount, fileCount, sizeBytes, replayCount, count, commitLatencyMillis, result, failure);
+    return new JobProgress(
+        key,
+        phase,
+        batchCount,
+        stagedBatchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        replayCount,
+        count,
+        commitLatencyMillis,
+        result,
+        failure);
   }
 
   /** Returns whether the coordinator has stopped working on the job. */
-  public boolean hasEnded() { return phase != Phase.PLANNING && phase != Phase.RUNNING && phase != Phase.COMMITTING; }
+  public boolean hasEnded() {
+    return phase != Phase.PLANNING && phase != Phase.RUNNING && phase != Phase.COMMITTING;
+  }
 }

@@ -1,12 +1,15 @@
 package dev.stagewrite.cluster.api;
 
-import java.util.function.Consumer;
-import dev.stagewrite.query.plan.QueryExplanation;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.QueryExplanation;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /** What a client asks of a coordinator, in process or over HTTP. */
 public interface JobService {
-  /** Opens, resumes or attaches to a job, and returns as {@link #awaitProgress} does. Idempotent. */
+  /**
+   * Opens, resumes or attaches to a job, and returns as {@link #awaitProgress} does. Idempotent.
+   */
   JobProgress submitJob(JobSubmission submission);
 
   /** Returns a job's progress, after waiting a short time for the job to end. */
@@ -15,13 +18,21 @@ public interface JobService {
   /** Plans a request and writes nothing. */
   QueryExplanation explainQuery(QueryRequest request);
 
-  /** Submits a job, reports its progress until it ends, and returns its final progress or throws its failure. */
+  /**
+   * Submits a job, reports its progress until it ends, and returns its final progress or throws its
+   * failure.
+   */
   default JobProgress runJob(JobSubmission submission, Consumer<JobProgress> listener) {
-    return awaitEnd(submitJob(submission), listener, () -> {
-      JobProgress progress = awaitProgress(submission.toKey());
-      // The previous coordinator failed before it registered the job.
-      return progress.phase() == JobProgress.Phase.NOT_RUNNING ? submitJob(submission) : progress;
-    });
+    return awaitEnd(
+        submitJob(submission),
+        listener,
+        () -> {
+          JobProgress progress = awaitProgress(submission.toKey());
+          // The previous coordinator failed before it registered the job.
+          return progress.phase() == JobProgress.Phase.NOT_RUNNING
+              ? submitJob(submission)
+              : progress;
+        });
   }
 
   /** Follows a job that another client submitted, as {@link #runJob} does. */
@@ -29,10 +40,16 @@ public interface JobService {
     return awaitEnd(awaitProgress(key), listener, () -> awaitProgress(key));
   }
 
-  private static JobProgress awaitEnd(JobProgress first, Consumer<JobProgress> listener, Supplier<JobProgress> poll) {
+  private static JobProgress awaitEnd(
+      JobProgress first, Consumer<JobProgress> listener, Supplier<JobProgress> poll) {
     JobProgress progress = first;
-    while (!progress.hasEnded()) { listener.accept(progress); progress = poll.get(); }
-    if (progress.failure() != null) { throw progress.failure().toException(); }
+    while (!progress.hasEnded()) {
+      listener.accept(progress);
+      progress = poll.get();
+    }
+    if (progress.failure() != null) {
+      throw progress.failure().toException();
+    }
     listener.accept(progress);
     return progress;
   }

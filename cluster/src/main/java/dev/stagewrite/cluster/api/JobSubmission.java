@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.query.QueryRequest;
+
 /**
  * A job to run.
  *
@@ -13,8 +14,12 @@ public record JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFa
   }
 
   /** Returns a submission that commits, without injected faults. */
-  public static JobSubmission of(QueryRequest query) { return new JobSubmission(query, true, InjectedFaults.NONE); }
+  public static JobSubmission of(QueryRequest query) {
+    return new JobSubmission(query, true, InjectedFaults.NONE);
+  }
 
   /** Returns the key of the job. */
-  public JobKey toKey() { return new JobKey(query.table(), query.jobId()); }
+  public JobKey toKey() {
+    return new JobKey(query.table(), query.jobId());
+  }
 }

@@ -2,14 +2,20 @@ package dev.stagewrite.cluster.catalog;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Shares reads of one value between concurrent callers, without ever returning a stale one: each caller gets the result of a read that started after its call. Thread-safe.
+ * Shares reads of one value between concurrent callers, without ever returning a stale one: each
+ * caller gets the result of a read that started after its call. Thread-safe.
  */
 final class CoalescingReader<T> {
-  /** More than one, so that a read that is stuck on a failed store node does not stall the following callers. */
+  /**
+   * More than one, so that a read that is stuck on a failed store node does not stall the following
+   * callers.
+   */
   private static final int CONCURRENT_READ_LIMIT = 8;
+
   private final Supplier<T> read;
   private final Executor executor;
   private @Nullable CompletableFuture<T> nextResult;
@@ -21,7 +27,9 @@ final class CoalescingReader<T> {
   }
 
   synchronized CompletableFuture<T> readValue() {
-    if (nextResult != null) { return nextResult; }
+    if (nextResult != null) {
+      return nextResult;
+    }
     CompletableFuture<T> result = new CompletableFuture<>();
     nextResult = result;
     if (runningCount < CONCURRENT_READ_LIMIT) {
@@ -32,7 +40,9 @@ final class CoalescingReader<T> {
   }
 
   private void runReads() {
-    for (CompletableFuture<T> result = takeNextResult(); result != null; result = takeNextResult()) {
+    for (CompletableFuture<T> result = takeNextResult();
+        result != null;
+        result = takeNextResult()) {
       try {
         result.complete(read.get());
       } catch (RuntimeException | Error e) {

@@ -1,31 +1,35 @@
 package dev.stagewrite.cluster.catalog;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import dev.stagewrite.core.table.Environment;
-import java.util.concurrent.Executor;
-import dev.stagewrite.core.Json;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.storage.ObjectStore;
-import java.util.Optional;
-import java.util.Set;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.table.TableHead;
-import dev.stagewrite.core.table.TableLayout;
-import org.apache.iceberg.TableMetadataParser;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Names the tables below a warehouse location. The table {@code a.b.t} is {@code WAREHOUSE/a/b/t}, and the namespace {@code default} is the warehouse itself. Every load reads the version pointer; only the immutable metadata is cached. Thread-safe.
+ * Names the tables below a warehouse location. The table {@code a.b.t} is {@code WAREHOUSE/a/b/t},
+ * and the namespace {@code default} is the warehouse itself. Every load reads the version pointer;
+ * only the immutable metadata is cached. Thread-safe.
  */
 public final class TableCatalog {
   private static final String ROOT_NAMESPACE = "default";
@@ -34,12 +38,19 @@ public final class TableCatalog {
   private static final int THREAD_COUNT = 128;
   private final Environment environment;
   private final Location warehouse;
-  private final Executor executor = ThreadPools.createBoundedExecutor("stagewrite-catalog", THREAD_COUNT);
+  private final Executor executor =
+      ThreadPools.createBoundedExecutor("stagewrite-catalog", THREAD_COUNT);
   private final LoadingCache<Location, CoalescingReader<Optional<LoadedTable>>> readers =
-      Caffeine.newBuilder().maximumSize(READER_LIMIT).build(location -> new CoalescingReader<>(() -> readTable(location), executor));
+      Caffeine.newBuilder()
+          .maximumSize(READER_LIMIT)
+          .build(location -> new CoalescingReader<>(() -> readTable(location), executor));
+
   /** By the location of the metadata file. */
   private final Cache<Location, LoadedTable> loadedTables =
-      Caffeine.newBuilder().maximumWeight(CACHE_LIMIT_BYTES).weigher((Location location, LoadedTable table) -> table.response().remaining()).build();
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_LIMIT_BYTES)
+          .weigher((Location location, LoadedTable table) -> table.response().remaining())
+          .build();
 
   /**
    * One version of a table.
@@ -52,55 +63,102 @@ public final class TableCatalog {
   public record Children(List<String> namespaces, List<String> tables) {}
 
   /** One retained version, for the status page. */
-  public record Version(long version, boolean isCurrent, @Nullable String jobId, long timeMillis, String operation, @Nullable String rowCount, @Nullable String fileCount) {}
+  public record Version(
+      long version,
+      boolean isCurrent,
+      @Nullable String jobId,
+      long timeMillis,
+      String operation,
+      @Nullable String rowCount,
+      @Nullable String fileCount) {}
 
   public TableCatalog(Environment environment, Location warehouse) {
     this.environment = environment;
     this.warehouse = warehouse;
   }
 
-  /** Returns the version that is current at some time after this call, or empty if there is no such table. */
+  /**
+   * Returns the version that is current at some time after this call, or empty if there is no such
+   * table.
+   */
   public CompletableFuture<Optional<LoadedTable>> loadTable(List<String> namespace, String name) {
-    return findLocation(namespace).filter(location -> isValidName(name)).map(location -> readers.get(location.resolve(name)).readValue())
+    return findLocation(namespace)
+        .filter(location -> isValidName(name))
+        .map(location -> readers.get(location.resolve(name)).readValue())
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  /** Lists a namespace; returns empty if it does not exist. The empty namespace is the parent of the top-level ones. */
+  /**
+   * Lists a namespace; returns empty if it does not exist. The empty namespace is the parent of the
+   * top-level ones.
+   */
   public CompletableFuture<Optional<Children>> listChildren(List<String> namespace) {
-    return CompletableFuture.supplyAsync(() -> findLocation(namespace).flatMap(location -> readChildren(namespace, location)), executor);
+    return CompletableFuture.supplyAsync(
+        () -> findLocation(namespace).flatMap(location -> readChildren(namespace, location)),
+        executor);
   }
 
   /** Returns the retained versions of the table at any location, newest first. */
   public CompletableFuture<List<Version>> readHistory(Location table) {
-    return CompletableFuture.supplyAsync(() -> Table.at(environment, table).findHead().stream()
-        .flatMap(head -> head.metadata().snapshots().stream().map(snapshot -> new Version(snapshot.sequenceNumber(), snapshot.sequenceNumber() == head.getCurrentVersion(),
-            snapshot.summary().get(TableHead.JOB_ID_PROPERTY), snapshot.timestampMillis(), snapshot.operation(), snapshot.summary().get("total-records"), snapshot.summary().get("total-data-files"))))
-        .sorted(Comparator.comparingLong(Version::version).reversed()).toList(), executor);
+    return CompletableFuture.supplyAsync(
+        () ->
+            Table.at(environment, table).findHead().stream()
+                .flatMap(
+                    head ->
+                        head.metadata().snapshots().stream()
+                            .map(
+                                snapshot ->
+                                    new Version(
+                                        snapshot.sequenceNumber(),
+                                        snapshot.sequenceNumber() == head.getCurrentVersion(),
+                                        snapshot.summary().get(TableHead.JOB_ID_PROPERTY),
+                                        snapshot.timestampMillis(),
+                                        snapshot.operation(),
+                                        snapshot.summary().get("total-records"),
+                                        snapshot.summary().get("total-data-files"))))
+                .sorted(Comparator.comparingLong(Version::version).reversed())
+                .toList(),
+        executor);
   }
 
   private Optional<Location> findLocation(List<String> namespace) {
-    List<String> levels = namespace.subList(namespace.indexOf(ROOT_NAMESPACE) == 0 ? 1 : 0, namespace.size());
-    if (!levels.stream().allMatch(TableCatalog::isValidName)) { return Optional.empty(); }
+    List<String> levels =
+        namespace.subList(namespace.indexOf(ROOT_NAMESPACE) == 0 ? 1 : 0, namespace.size());
+    if (!levels.stream().allMatch(TableCatalog::isValidName)) {
+      return Optional.empty();
+    }
     return Optional.of(levels.isEmpty() ? warehouse : warehouse.resolve(String.join("/", levels)));
   }
 
   /** A name is one key segment, so that it cannot leave the warehouse. */
   private static boolean isValidName(String name) {
-    return !name.isEmpty() && !name.equals(".") && !name.equals("..") && name.chars().noneMatch(character -> character == '/' || character == '\\' || character < ' ');
+    return !name.isEmpty()
+        && !name.equals(".")
+        && !name.equals("..")
+        && name.chars()
+            .noneMatch(character -> character == '/' || character == '\\' || character < ' ');
   }
 
   private Optional<Children> readChildren(List<String> namespace, Location location) {
     Set<Location> prefixes = new TreeSet<>();
-    environment.store().forEachPage(location, ObjectStore.Depth.CHILDREN, page -> prefixes.addAll(page.prefixes()));
-    if (!location.equals(warehouse) && (prefixes.isEmpty() || isTable(location))) { return Optional.empty(); }
+    environment
+        .store()
+        .forEachPage(
+            location, ObjectStore.Depth.CHILDREN, page -> prefixes.addAll(page.prefixes()));
+    if (!location.equals(warehouse) && (prefixes.isEmpty() || isTable(location))) {
+      return Optional.empty();
+    }
     List<Location> children = List.copyOf(prefixes);
     List<Boolean> tableFlags = environment.parallelism().map(children, this::isTable);
-    List<String> namespaces = new ArrayList<>(namespace.isEmpty() ? List.of(ROOT_NAMESPACE) : List.of());
+    List<String> namespaces =
+        new ArrayList<>(namespace.isEmpty() ? List.of(ROOT_NAMESPACE) : List.of());
     List<String> tables = new ArrayList<>();
     for (int index = 0; index < children.size(); index++) {
       String name = children.get(index).getName();
-      // Each prefix is listed under one name only: the warehouse's are top-level namespaces, except "default".
-      boolean isListedHere = !location.equals(warehouse) || namespace.isEmpty() != name.equals(ROOT_NAMESPACE);
+      // Each prefix is listed under one name only: the warehouse's are top-level namespaces, except
+      // "default".
+      boolean isListedHere =
+          !location.equals(warehouse) || namespace.isEmpty() != name.equals(ROOT_NAMESPACE);
       if (tableFlags.get(index)) {
         tables.add(name);
       } else if (isListedHere && !name.startsWith("_") && !name.startsWith(".")) {
@@ -110,18 +168,32 @@ public final class TableCatalog {
     return Optional.of(new Children(namespaces, tables));
   }
 
-  private boolean isTable(Location location) { return environment.store().headObject(new TableLayout(location).getPointer()).isPresent(); }
+  private boolean isTable(Location location) {
+    return environment.store().headObject(new TableLayout(location).getPointer()).isPresent();
+  }
 
   private Optional<LoadedTable> readTable(Location location) {
     Table table = Table.at(environment, location);
-    return table.getStore().getObject(table.getLayout().getPointer()).map(pointer ->
-        // A miss reads the pointer again, so its result is at least as new as the key.
-        loadedTables.get(table.getLayout().getMetadataFile(new String(pointer.content(), UTF_8)), unused -> encodeHead(table, table.loadHead())));
+    return table
+        .getStore()
+        .getObject(table.getLayout().getPointer())
+        .map(
+            pointer ->
+                // A miss reads the pointer again, so its result is at least as new as the key.
+                loadedTables.get(
+                    table.getLayout().getMetadataFile(new String(pointer.content(), UTF_8)),
+                    unused -> encodeHead(table, table.loadHead())));
   }
 
   private static LoadedTable encodeHead(Table table, TableHead head) {
-    ObjectNode response = Json.MAPPER.createObjectNode().put("metadata-location", table.getLayout().getMetadataFile(head.pointerValue()).uri());
-    response.putRawValue("metadata", new com.fasterxml.jackson.databind.util.RawValue(TableMetadataParser.toJson(head.metadata())));
+    ObjectNode response =
+        Json.MAPPER
+            .createObjectNode()
+            .put("metadata-location", table.getLayout().getMetadataFile(head.pointerValue()).uri());
+    response.putRawValue(
+        "metadata",
+        new com.fasterxml.jackson.databind.util.RawValue(
+            TableMetadataParser.toJson(head.metadata())));
     response.putObject("config");
     return new LoadedTable(head.pointerValue(), ByteBuffer.wrap(Json.encodeValue(response)));
   }

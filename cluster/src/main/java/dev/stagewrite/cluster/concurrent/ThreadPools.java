@@ -1,26 +1,30 @@
 package dev.stagewrite.cluster.concurrent;
 
-import java.util.ArrayDeque;
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import dev.stagewrite.cluster.api.Failure;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.core.Parallelism;
-import java.util.Queue;
-import java.util.concurrent.ScheduledExecutorService;
-import dev.stagewrite.core.StagewriteException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.RejectedExecutionException;
+
 /** Creates and uses pools of daemon threads. */
 public final class ThreadPools {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPools.class);
 
   private ThreadPools() {}
 
-  /** Returns an executor that runs at most {@code limit} tasks at a time and queues the others. It reuses idle threads, and needs no shutdown. */
+  /**
+   * Returns an executor that runs at most {@code limit} tasks at a time and queues the others. It
+   * reuses idle threads, and needs no shutdown.
+   */
   public static Executor createBoundedExecutor(String name, int limit) {
     Executor threads = Executors.newCachedThreadPool(Parallelism.createThreadFactory(name));
     return new Executor() {
@@ -30,10 +34,18 @@ public final class ThreadPools {
       @Override
       public void execute(Runnable task) {
         synchronized (this) {
-          if (runningCount == limit) { queue.add(task); return; }
+          if (runningCount == limit) {
+            queue.add(task);
+            return;
+          }
           runningCount++;
         }
-        threads.execute(() -> { for (Runnable next = task; next != null; next = pollTask()) { runLogged(next); } });
+        threads.execute(
+            () -> {
+              for (Runnable next = task; next != null; next = pollTask()) {
+                runLogged(next);
+              }
+            });
       }
 
       private synchronized @Nullable Runnable pollTask() {
@@ -43,9 +55,13 @@ public final class ThreadPools {
     };
   }
 
-  /** Runs {@code task} now and then with {@code delay} between runs. A failure is logged and does not end the repetition. */
+  /**
+   * Runs {@code task} now and then with {@code delay} between runs. A failure is logged and does
+   * not end the repetition.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // runLogged handles failures.
-  public static void scheduleRepeatedly(ScheduledExecutorService timer, Duration delay, Runnable task) {
+  public static void scheduleRepeatedly(
+      ScheduledExecutorService timer, Duration delay, Runnable task) {
     timer.scheduleWithFixedDelay(() -> runLogged(task), 0, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 

@@ -1,17 +1,21 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.time.Duration;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.query.plan.QueryExplanation;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
-/** Runs jobs with the coordinator's and the worker's code in this process, without a lease or a network. Threads and engines start as batches need them. */
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.QueryExplanation;
+import java.time.Duration;
+
+/**
+ * Runs jobs with the coordinator's and the worker's code in this process, without a lease or a
+ * network. Threads and engines start as batches need them.
+ */
 public final class InProcessCluster implements JobService, AutoCloseable {
   private static final long EPOCH = 1;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
@@ -26,13 +30,19 @@ public final class InProcessCluster implements JobService, AutoCloseable {
   }
 
   @Override
-  public JobProgress submitJob(JobSubmission submission) { return manager.submitJob(submission); }
+  public JobProgress submitJob(JobSubmission submission) {
+    return manager.submitJob(submission);
+  }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) { return manager.awaitProgress(key); }
+  public JobProgress awaitProgress(JobKey key) {
+    return manager.awaitProgress(key);
+  }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request) { return manager.explainQuery(request); }
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return manager.explainQuery(request);
+  }
 
   /** Stops the worker, then reclaims the losing attempts and the records of the jobs that ended. */
   @Override

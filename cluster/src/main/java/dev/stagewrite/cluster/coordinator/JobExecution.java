@@ -1,27 +1,31 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.BitSet;
-import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.commit.Committer;
-import java.util.function.Consumer;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.scheduling.JobListener;
+import dev.stagewrite.cluster.scheduling.JobSchedule;
+import dev.stagewrite.cluster.scheduling.ScheduleStatus;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.cluster.scheduling.JobListener;
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.stagewrite.cluster.messages.PlanKey;
-import dev.stagewrite.cluster.scheduling.ScheduleStatus;
-import dev.stagewrite.core.StagewriteException;
-/** Drives one open job from its missing batches to its commit. It holds the job's large structures, and is dropped when the job ends. Thread-safe. */
+
+/**
+ * Drives one open job from its missing batches to its commit. It holds the job's large structures,
+ * and is dropped when the job ends. Thread-safe.
+ */
 final class JobExecution implements JobListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobExecution.class);
   private final TermContext context;
@@ -37,26 +41,41 @@ final class JobExecution implements JobListener {
 
   /**
    * Reads what is staged, unless the job is new.
-*
-* @param dispatchLimit the bound of the indexes that may have run before; -1 for a new job
-* @param endListener receives the final progress, possibly more than once
+   *
+   * @param dispatchLimit the bound of the indexes that may have run before; -1 for a new job
+   * @param endListener receives the final progress, possibly more than once
    */
-  JobExecution(TermContext context, JobEntry entry, Job job, String planId, int dispatchLimit, Consumer<JobProgress> endListener) {
+  JobExecution(
+      TermContext context,
+      JobEntry entry,
+      Job job,
+      String planId,
+      int dispatchLimit,
+      Consumer<JobProgress> endListener) {
     this.context = context;
     this.job = job;
     this.entry = entry;
     this.endListener = endListener;
     this.committer = new Committer(job);
-    if (dispatchLimit >= 0) { committer.recoverStartedRanges(); }
+    if (dispatchLimit >= 0) {
+      committer.recoverStartedRanges();
+    }
     BitSet missingIndexes = committer.getMissingIndexes();
     stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
-    this.schedule = new JobSchedule(new PlanKey(entry.key(), planId), missingIndexes, job.getPlan().intermediateBatchCount(), dispatchLimit, entry.faults(), this);
+    this.schedule =
+        new JobSchedule(
+            new PlanKey(entry.key(), planId),
+            missingIndexes,
+            job.getPlan().intermediateBatchCount(),
+            dispatchLimit,
+            entry.faults(),
+            this);
   }
 
   void startExecution() {
     context.scheduler().addJob(schedule);
     runAsync(committer::prepareCommit);
-finishIfComplete(System.nanoTime());
+    finishIfComplete(System.nanoTime());
   }
 
   /** Stops scheduling, and leaves the job as it is in the store. */
@@ -72,27 +91,53 @@ finishIfComplete(System.nanoTime());
   }
 
   @Override
-  public void failJob(Failure failure) { runAsync(() -> endWithFailure(failure)); }
+  public void failJob(Failure failure) {
+    runAsync(() -> endWithFailure(failure));
+  }
 
   /** Ends the job in the background if another process has committed or aborted it. */
   void checkState() {
     if (!isFinishing.get() && isCheckingState.compareAndSet(false, true)) {
-      runAsync(() -> { try { endIfEndedElsewhere(); } finally { isCheckingState.set(false); } });
+      runAsync(
+          () -> {
+            try {
+              endIfEndedElsewhere();
+            } finally {
+              isCheckingState.set(false);
+            }
+          });
     }
   }
 
   JobProgress getProgress() {
     StagedTotals totals = committer.getStagedTotals();
-    return new JobProgress(entry.key(), isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING, job.getPlan().batchCount(), stagedBatchCount.get(),
-        totals.rowCount(), totals.fileCount(), totals.sizeBytes(), context.scheduler().getReplayCount(schedule), 0, 0, null, null);
+    return new JobProgress(
+        entry.key(),
+        isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING,
+        job.getPlan().batchCount(),
+        stagedBatchCount.get(),
+        totals.rowCount(),
+        totals.fileCount(),
+        totals.sizeBytes(),
+        context.scheduler().getReplayCount(schedule),
+        0,
+        0,
+        null,
+        null);
   }
 
-  ScheduleStatus getScheduleStatus() { return context.scheduler().getJobStatus(schedule); }
+  ScheduleStatus getScheduleStatus() {
+    return context.scheduler().getJobStatus(schedule);
+  }
 
-  int getDispatchLimit() { return context.scheduler().getDispatchLimit(schedule); }
+  int getDispatchLimit() {
+    return context.scheduler().getDispatchLimit(schedule);
+  }
 
   private void addFragment(Fragment fragment, long reportedAtNanos) {
-    if (isStopped) { return; }
+    if (isStopped) {
+      return;
+    }
     try {
       committer.addFragment(fragment);
     } catch (RuntimeException | Error e) {
@@ -108,19 +153,28 @@ finishIfComplete(System.nanoTime());
   }
 
   private void finishIfComplete(long startNanos) {
-    if (stagedBatchCount.get() < job.getPlan().batchCount() || !isFinishing.compareAndSet(false, true)) { return; }
-    runAsync(() -> {
-      try {
-        if (entry.shouldCommit()) {
-          Consumer<CommitResult> announceResult = result -> endListener.accept(getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
- announceResult.accept(OutageRetries.callThroughOutage(entry.key(), () -> isStopped, () -> commitJob(announceResult)));
-        } else {
-          endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
-        }
-      } catch (RuntimeException | Error e) {
-        endWithFailure(Failure.of(e));
-      }
-    });
+    if (stagedBatchCount.get() < job.getPlan().batchCount()
+        || !isFinishing.compareAndSet(false, true)) {
+      return;
+    }
+    runAsync(
+        () -> {
+          try {
+            if (entry.shouldCommit()) {
+              Consumer<CommitResult> announceResult =
+                  result ->
+                      endListener.accept(
+                          getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
+              announceResult.accept(
+                  OutageRetries.callThroughOutage(
+                      entry.key(), () -> isStopped, () -> commitJob(announceResult)));
+            } else {
+              endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
+            }
+          } catch (RuntimeException | Error e) {
+            endWithFailure(Failure.of(e));
+          }
+        });
   }
 
   private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
@@ -128,19 +182,36 @@ finishIfComplete(System.nanoTime());
     return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
   }
 
-  /** The cleanup after another process's commit or abort makes batches and checks fail, so that outcome takes precedence. */
+  /**
+   * The cleanup after another process's commit or abort makes batches and checks fail, so that
+   * outcome takes precedence.
+   */
   private void endWithFailure(Failure failure) {
-    if (!endIfEndedElsewhere()) { endListener.accept(getProgress().withPhase(JobProgress.Phase.FAILED, failure)); }
+    if (!endIfEndedElsewhere()) {
+      endListener.accept(getProgress().withPhase(JobProgress.Phase.FAILED, failure));
+    }
   }
 
   private boolean endIfEndedElsewhere() {
     try {
-      JobState state = job.getStateMachine().findState().map(JobStateMachine.Observation::state).orElse(null);
+      JobState state =
+          job.getStateMachine().findState().map(JobStateMachine.Observation::state).orElse(null);
       if (state == null || !state.planId().equals(schedule.getPlanId())) {
-        endListener.accept(getProgress().withPhase(JobProgress.Phase.FAILED, new Failure(ErrorCode.FAILURE, "The state of job '" + job.getId() + "' was deleted from " + entry.key().table())));
+        endListener.accept(
+            getProgress()
+                .withPhase(
+                    JobProgress.Phase.FAILED,
+                    new Failure(
+                        ErrorCode.FAILURE,
+                        "The state of job '"
+                            + job.getId()
+                            + "' was deleted from "
+                            + entry.key().table())));
         return true;
       }
-      if (state.hasEnded()) { endListener.accept(ManagedJob.applyOutcome(getProgress(), state)); }
+      if (state.hasEnded()) {
+        endListener.accept(ManagedJob.applyOutcome(getProgress(), state));
+      }
       return state.hasEnded();
     } catch (StagewriteException e) {
       LOGGER.warn("job={} state was not read: {}", job.getId(), Failure.of(e).toSingleLine());
@@ -148,5 +219,7 @@ finishIfComplete(System.nanoTime());
     }
   }
 
-  private void runAsync(Runnable task) { context.environment().parallelism().executor().execute(task); }
+  private void runAsync(Runnable task) {
+    context.environment().parallelism().executor().execute(task);
+  }
 }

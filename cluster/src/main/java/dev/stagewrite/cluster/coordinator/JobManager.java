@@ -1,66 +1,87 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import java.time.Duration;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.cluster.scheduling.EventCounters;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import dev.stagewrite.cluster.api.Failure;
-import java.util.Iterator;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
-import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.cluster.api.JobSubmission;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.scheduling.Scheduler;
+import dev.stagewrite.cluster.scheduling.WorkerStatus;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryExplanation;
 import dev.stagewrite.query.plan.QueryPlanner;
-import dev.stagewrite.query.QueryRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import dev.stagewrite.cluster.scheduling.Scheduler;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
-import dev.stagewrite.cluster.scheduling.WorkerStatus;
+import java.util.function.BooleanSupplier;
+
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
   private static final int CLEANER_THREAD_COUNT = 4;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   /** Lets the losing attempts of an ended job finish, so that one cleanup finds their files. */
   private static final Duration CLEANUP_DELAY = Duration.ofSeconds(2);
+
   private static final int RUNNING_JOB_LIMIT = 256;
   private static final int RETAINED_JOB_COUNT = 100;
   private static final int COLLECTOR_THREAD_COUNT = 256;
   private static final int PLANNER_THREAD_COUNT = 32;
   private final TermContext context;
   private final BooleanSupplier saveRegistry;
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-scheduler"));
-  private final Executor cleaners = ThreadPools.createBoundedExecutor("stagewrite-cleaner", CLEANER_THREAD_COUNT);
-  private final Executor planners = ThreadPools.createBoundedExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-scheduler"));
+  private final Executor cleaners =
+      ThreadPools.createBoundedExecutor("stagewrite-cleaner", CLEANER_THREAD_COUNT);
+  private final Executor planners =
+      ThreadPools.createBoundedExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
+
   /** In the order of submission. */
   private final Map<JobKey, ManagedJob> jobs = Collections.synchronizedMap(new LinkedHashMap<>());
 
-  /** Starts a term. {@code saveRegistry} stores {@link #getJobEntries()} and returns whether it could. */
-  JobManager(Environment environment, long epoch, EventCounters counters, BooleanSupplier saveRegistry) {
+  /**
+   * Starts a term. {@code saveRegistry} stores {@link #getJobEntries()} and returns whether it
+   * could.
+   */
+  JobManager(
+      Environment environment, long epoch, EventCounters counters, BooleanSupplier saveRegistry) {
     this.saveRegistry = saveRegistry;
-    Scheduler scheduler = new Scheduler(epoch, System::nanoTime, counters, key -> Optional.ofNullable(jobs.get(key)).ifPresent(ManagedJob::countZombieWrite));
-    this.context = new TermContext(environment, scheduler, counters, ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT));
+    Scheduler scheduler =
+        new Scheduler(
+            epoch,
+            System::nanoTime,
+            counters,
+            key -> Optional.ofNullable(jobs.get(key)).ifPresent(ManagedJob::countZombieWrite));
+    this.context =
+        new TermContext(
+            environment,
+            scheduler,
+            counters,
+            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT));
     ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
-    ThreadPools.scheduleRepeatedly(timer, STATE_CHECK_INTERVAL, () -> listJobs().forEach(ManagedJob::checkState));
+    ThreadPools.scheduleRepeatedly(
+        timer, STATE_CHECK_INTERVAL, () -> listJobs().forEach(ManagedJob::checkState));
   }
 
-  Scheduler getScheduler() { return context.scheduler(); }
+  Scheduler getScheduler() {
+    return context.scheduler();
+  }
 
   /** Continues the jobs of a predecessor in the background. */
   void recoverJobs(List<JobEntry> entries) {
@@ -83,8 +104,13 @@ final class JobManager implements JobService {
         existing.checkSameSubmission(entry);
         job = existing;
       } else {
-        if (jobs.values().stream().filter(other -> !other.hasEnded()).count() >= RUNNING_JOB_LIMIT) {
-          throw StagewriteException.of(ErrorCode.FAILURE, "Job '%s' was refused: the cluster already runs its limit of %d jobs", entry.key().jobId(), RUNNING_JOB_LIMIT);
+        if (jobs.values().stream().filter(other -> !other.hasEnded()).count()
+            >= RUNNING_JOB_LIMIT) {
+          throw StagewriteException.of(
+              ErrorCode.FAILURE,
+              "Job '%s' was refused: the cluster already runs its limit of %d jobs",
+              entry.key().jobId(),
+              RUNNING_JOB_LIMIT);
         }
         ManagedJob created = new ManagedJob(context, entry, this::scheduleCleanup);
         jobs.remove(entry.key());
@@ -95,50 +121,88 @@ final class JobManager implements JobService {
       }
     }
     JobProgress progress = job.awaitProgress(POLL_TIMEOUT);
-if (progress.hasEnded() && !job.isOpened()) {
-// A refused submission must not hide an earlier job with the same id.
-jobs.remove(entry.key(), job); }
-return progress; }
+    if (progress.hasEnded() && !job.isOpened()) {
+      // A refused submission must not hide an earlier job with the same id.
+      jobs.remove(entry.key(), job);
+    }
+    return progress;
+  }
 
-@Override
+  @Override
   public JobProgress awaitProgress(JobKey key) {
     ManagedJob job = jobs.get(key);
     JobProgress known = job == null ? null : job.awaitProgress(POLL_TIMEOUT);
     // Another process can still end a job that is staged, or that stopped after it was opened.
-    if (job != null && known != null && (!known.hasEnded() || known.result() != null || !job.isOpened())) { return known; }
-    JobProgress progress = known != null ? known : JobProgress.ofEmpty(key, JobProgress.Phase.NOT_RUNNING, new Failure(ErrorCode.INVALID_INPUT,
-        "Job '" + key.jobId() + "' of table " + key.table() + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
-    return new JobInspector(Table.at(context.environment(), key.table())).findOutcome(key.jobId()).map(state -> ManagedJob.applyOutcome(progress, state)).orElse(progress);
+    if (job != null
+        && known != null
+        && (!known.hasEnded() || known.result() != null || !job.isOpened())) {
+      return known;
+    }
+    JobProgress progress =
+        known != null
+            ? known
+            : JobProgress.ofEmpty(
+                key,
+                JobProgress.Phase.NOT_RUNNING,
+                new Failure(
+                    ErrorCode.INVALID_INPUT,
+                    "Job '"
+                        + key.jobId()
+                        + "' of table "
+                        + key.table()
+                        + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
+    return new JobInspector(Table.at(context.environment(), key.table()))
+        .findOutcome(key.jobId())
+        .map(state -> ManagedJob.applyOutcome(progress, state))
+        .orElse(progress);
   }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request) { return new QueryPlanner(context.environment(), countSlots()).explainQuery(request); }
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return new QueryPlanner(context.environment(), countSlots()).explainQuery(request);
+  }
 
-  List<JobEntry> getJobEntries() { return listJobs().stream().flatMap(job -> job.findEntry().stream()).toList(); }
+  List<JobEntry> getJobEntries() {
+    return listJobs().stream().flatMap(job -> job.findEntry().stream()).toList();
+  }
 
-  List<JobStatus> getJobStatuses() { return listJobs().stream().map(ManagedJob::getStatus).toList(); }
+  List<JobStatus> getJobStatuses() {
+    return listJobs().stream().map(ManagedJob::getStatus).toList();
+  }
 
   /** Runs the cleanups that are due, in the calling thread. */
-  void cleanEndedJobs() { listJobs().forEach(ManagedJob::cleanJob); }
+  void cleanEndedJobs() {
+    listJobs().forEach(ManagedJob::cleanJob);
+  }
 
   /** Ends the term. Its jobs stay as they are in the store. */
   void stopManager() {
     context.scheduler().stopScheduling();
     timer.shutdownNow();
-    
+
     listJobs().forEach(ManagedJob::stopJob);
   }
 
-  private int countSlots() { return context.scheduler().getWorkers().stream().mapToInt(WorkerStatus::slotCount).sum(); }
+  private int countSlots() {
+    return context.scheduler().getWorkers().stream().mapToInt(WorkerStatus::slotCount).sum();
+  }
 
-  private List<ManagedJob> listJobs() { synchronized (jobs) { return List.copyOf(jobs.values()); } }
+  private List<ManagedJob> listJobs() {
+    synchronized (jobs) {
+      return List.copyOf(jobs.values());
+    }
+  }
 
   private void evictEndedJobs() {
     Iterator<ManagedJob> oldestFirst = jobs.values().iterator();
-    long excessCount = jobs.values().stream().filter(ManagedJob::hasEnded).count() - RETAINED_JOB_COUNT;
+    long excessCount =
+        jobs.values().stream().filter(ManagedJob::hasEnded).count() - RETAINED_JOB_COUNT;
     while (excessCount > 0 && oldestFirst.hasNext()) {
       ManagedJob job = oldestFirst.next();
-      if (job.hasEnded() && !job.isCleanupDue()) { oldestFirst.remove(); excessCount--; }
+      if (job.hasEnded() && !job.isCleanupDue()) {
+        oldestFirst.remove();
+        excessCount--;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
+
 /**
  * A job as the status page shows it.
  *

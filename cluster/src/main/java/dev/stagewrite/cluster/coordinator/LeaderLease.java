@@ -1,24 +1,28 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.ArrayDeque;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
-import java.util.Deque;
-import java.time.Duration;
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.Json;
-import java.util.List;
 import dev.stagewrite.core.storage.Location;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.core.storage.ObjectStore;
-import java.util.Objects;
-import java.util.Optional;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Elects the active coordinator through conditional writes of one object. A standby takes over after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can expire the lease. The lease decides only who does the work: two holders are harmless. Thread-safe.
+ * Elects the active coordinator through conditional writes of one object. A standby takes over
+ * after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can
+ * expire the lease. The lease decides only who does the work: two holders are harmless.
+ * Thread-safe.
  */
 final class LeaderLease {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -67,24 +71,34 @@ final class LeaderLease {
 
   /** Renews the lease or watches it. Call it with {@link #POLL_INTERVAL} between calls. */
   synchronized void pollLease() {
-    if (isReleased) { return; }
+    if (isReleased) {
+      return;
+    }
     if (isHeld()) {
-      if (++pollCount % POLLS_PER_RENEWAL == 0) { renewLease(); }
+      if (++pollCount % POLLS_PER_RENEWAL == 0) {
+        renewLease();
+      }
       return;
     }
     boolean isFirstRead = !hasReadRecord;
     ClusterRecord record = readRecord();
     // At startup, a holder of the same name is the previous process on this address.
-    if (!isHeld() && (record == null || record.holderId() == null || (isFirstRead && record.holderName().equals(name))
-        || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis())) {
-      writeRecord(record == null ? 1 : record.epoch() + 1, id, record == null ? List.of() : record.jobs());
+    if (!isHeld()
+        && (record == null
+            || record.holderId() == null
+            || (isFirstRead && record.holderName().equals(name))
+            || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis())) {
+      writeRecord(
+          record == null ? 1 : record.epoch() + 1, id, record == null ? List.of() : record.jobs());
     }
   }
 
   /** Writes the current registry if the lease is held, and returns whether it is still held. */
   synchronized boolean renewLease() {
     while (isHeld()) {
-      if (writeRecord(heldEpoch, id, listener.getJobEntries())) { return true; }
+      if (writeRecord(heldEpoch, id, listener.getJobEntries())) {
+        return true;
+      }
     }
     return false;
   }
@@ -92,14 +106,19 @@ final class LeaderLease {
   /** Gives up the lease for good, so that a standby takes over at once. */
   synchronized void releaseLease() {
     isReleased = true;
-    if (isHeld()) { writeRecord(heldEpoch, null, listener.getJobEntries()); }
+    if (isHeld()) {
+      writeRecord(heldEpoch, null, listener.getJobEntries());
+    }
   }
 
-  private boolean isHeld() { return heldEpoch != CoordinatorMessage.STANDBY_EPOCH; }
+  private boolean isHeld() {
+    return heldEpoch != CoordinatorMessage.STANDBY_EPOCH;
+  }
 
   private @Nullable ClusterRecord readRecord() {
     StoredObject object = store.getObject(location).orElse(null);
-    ClusterRecord record = object == null ? null : Json.decodeRecord(object.content(), ClusterRecord.class, location);
+    ClusterRecord record =
+        object == null ? null : Json.decodeRecord(object.content(), ClusterRecord.class, location);
     hasReadRecord = true;
     observeRecord(record, object == null ? null : object.etag());
     return record;
@@ -107,11 +126,22 @@ final class LeaderLease {
 
   private boolean writeRecord(long epoch, @Nullable String holderId, List<JobEntry> jobs) {
     ClusterRecord previous = lastRecord;
-    ClusterRecord record = new ClusterRecord(epoch, previous == null ? 1 : previous.revision() + 1, holderId, name, computeTimeoutMillis(), jobs);
+    ClusterRecord record =
+        new ClusterRecord(
+            epoch,
+            previous == null ? 1 : previous.revision() + 1,
+            holderId,
+            name,
+            computeTimeoutMillis(),
+            jobs);
     long startNanos = System.nanoTime();
-    Optional<String> etag = store.putObject(location, Payload.of(Json.encodeRecord(record)), WriteCondition.ifUnchanged(lastEtag));
+    Optional<String> etag =
+        store.putObject(
+            location, Payload.of(Json.encodeRecord(record)), WriteCondition.ifUnchanged(lastEtag));
     writeLatenciesMillis.add((System.nanoTime() - startNanos) / 1_000_000);
-    if (writeLatenciesMillis.size() > LATENCY_SAMPLE_COUNT) { writeLatenciesMillis.remove(); }
+    if (writeLatenciesMillis.size() > LATENCY_SAMPLE_COUNT) {
+      writeLatenciesMillis.remove();
+    }
     if (etag.isEmpty()) {
       // The condition also fails for a resend of a write that succeeded.
       return record.equals(readRecord());
@@ -120,10 +150,19 @@ final class LeaderLease {
     return true;
   }
 
-  /** Grows with the median write latency, so that a slow network does not cause one takeover after another. */
+  /**
+   * Grows with the median write latency, so that a slow network does not cause one takeover after
+   * another.
+   */
   private long computeTimeoutMillis() {
-    long medianMillis = writeLatenciesMillis.stream().sorted().skip(LATENCY_SAMPLE_COUNT / 2).findFirst().orElse(0L);
-    return Math.min(MAXIMUM_TIMEOUT_MILLIS, MINIMUM_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * medianMillis);
+    long medianMillis =
+        writeLatenciesMillis.stream()
+            .sorted()
+            .skip(LATENCY_SAMPLE_COUNT / 2)
+            .findFirst()
+            .orElse(0L);
+    return Math.min(
+        MAXIMUM_TIMEOUT_MILLIS, MINIMUM_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * medianMillis);
   }
 
   private void observeRecord(@Nullable ClusterRecord record, @Nullable String etag) {
@@ -136,7 +175,11 @@ final class LeaderLease {
       heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
       listener.endTerm();
     } else if (!isHeld() && record != null && isOwn) {
-      LOGGER.info("coordinator={} is active in epoch={} with jobCount={}", name, record.epoch(), record.jobs().size());
+      LOGGER.info(
+          "coordinator={} is active in epoch={} with jobCount={}",
+          name,
+          record.epoch(),
+          record.jobs().size());
       heldEpoch = record.epoch();
       listener.startTerm(record.epoch(), record.jobs());
     }

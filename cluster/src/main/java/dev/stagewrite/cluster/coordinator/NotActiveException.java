@@ -4,5 +4,7 @@ package dev.stagewrite.cluster.coordinator;
 public final class NotActiveException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  NotActiveException(String name) { super("Coordinator " + name + " is a standby", null, false, false); }
+  NotActiveException(String name) {
+    super("Coordinator " + name + " is a standby", null, false, false);
+  }
 }

@@ -1,12 +1,14 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.cluster.scheduling.EventCounters;
-import java.util.concurrent.Executor;
 import dev.stagewrite.cluster.scheduling.Scheduler;
+import dev.stagewrite.core.table.Environment;
+import java.util.concurrent.Executor;
+
 /**
  * What the jobs of one coordinator term share.
  *
  * @param collectors the bounded pool that passes records to committers
  */
-record TermContext(Environment environment, Scheduler scheduler, EventCounters counters, Executor collectors) {}
+record TermContext(
+    Environment environment, Scheduler scheduler, EventCounters counters, Executor collectors) {}

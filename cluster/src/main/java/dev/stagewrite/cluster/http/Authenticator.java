@@ -1,50 +1,76 @@
 package dev.stagewrite.cluster.http;
 
-import java.util.Base64;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.cluster.api.Failure;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.ErrorCode;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Lets a request pass only with a credential that its path accepts. */
 final class Authenticator implements Handler<RoutingContext> {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
   private final ServerSettings settings;
 
-  Authenticator(ServerSettings settings) { this.settings = settings; }
+  Authenticator(ServerSettings settings) {
+    this.settings = settings;
+  }
 
   @Override
   public void handle(RoutingContext context) {
     String header = Objects.requireNonNullElse(context.request().getHeader("Authorization"), "");
     String path = context.normalizedPath();
     boolean isCatalog = path.startsWith(CatalogRoutes.PATH_PREFIX);
-    // A browser attaches a Basic credential to requests of other sites too, so it is valid only for reading pages.
-    boolean isPage = !isCatalog && !path.startsWith("/api/") && context.request().method().equals(HttpMethod.GET);
-    String token = header.startsWith(BEARER_PREFIX) ? header.substring(BEARER_PREFIX.length()) : isPage ? decodePassword(header) : "";
-    if (matchesToken(token, settings.token()) || (isCatalog && matchesToken(token, settings.readToken()))) {
+    // A browser attaches a Basic credential to requests of other sites too, so it is valid only for
+    // reading pages.
+    boolean isPage =
+        !isCatalog
+            && !path.startsWith("/api/")
+            && context.request().method().equals(HttpMethod.GET);
+    String token =
+        header.startsWith(BEARER_PREFIX)
+            ? header.substring(BEARER_PREFIX.length())
+            : isPage ? decodePassword(header) : "";
+    if (matchesToken(token, settings.token())
+        || (isCatalog && matchesToken(token, settings.readToken()))) {
       context.next();
     } else if (isCatalog) {
-      CatalogRoutes.sendError(context, 401, "NotAuthorizedException", "The catalog needs STAGEWRITE_READ_TOKEN as a bearer token");
+      CatalogRoutes.sendError(
+          context,
+          401,
+          "NotAuthorizedException",
+          "The catalog needs STAGEWRITE_READ_TOKEN as a bearer token");
     } else {
-      context.response().putHeader("WWW-Authenticate", isPage ? "Basic realm=\"Stagewrite\"" : "Bearer");
-      NodeServer.sendJson(context, 401, new Failure(ErrorCode.INVALID_INPUT, "The node refused the token; check STAGEWRITE_TOKEN"));
+      context
+          .response()
+          .putHeader("WWW-Authenticate", isPage ? "Basic realm=\"Stagewrite\"" : "Bearer");
+      NodeServer.sendJson(
+          context,
+          401,
+          new Failure(
+              ErrorCode.INVALID_INPUT, "The node refused the token; check STAGEWRITE_TOKEN"));
     }
   }
 
   private static boolean matchesToken(String actual, @Nullable String expected) {
-    return expected != null && MessageDigest.isEqual(actual.getBytes(UTF_8), expected.getBytes(UTF_8));
+    return expected != null
+        && MessageDigest.isEqual(actual.getBytes(UTF_8), expected.getBytes(UTF_8));
   }
 
   /** Returns the password of a Basic credential, or an empty text if {@code header} is none. */
   private static String decodePassword(String header) {
-    if (!header.startsWith(BASIC_PREFIX)) { return ""; }
+    if (!header.startsWith(BASIC_PREFIX)) {
+      return "";
+    }
     try {
-      String credential = new String(Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length())), UTF_8);
+      String credential =
+          new String(Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length())), UTF_8);
       return credential.substring(credential.indexOf(':') + 1);
     } catch (IllegalArgumentException e) {
       return "";

@@ -1,50 +1,55 @@
 package dev.stagewrite.cluster.http;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.time.Duration;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.cluster.api.Failure;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.io.InputStream;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import dev.stagewrite.query.plan.QueryExplanation;
-import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
-import java.net.URI;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.QueryExplanation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Calls the active coordinator, and finds its successor after a failure. It uses {@link HttpURLConnection}, which loads few classes, because starting the JVM is most of a small job's time. Thread-safe.
+ * Calls the active coordinator, and finds its successor after a failure. It uses {@link
+ * HttpURLConnection}, which loads few classes, because starting the JVM is most of a small job's
+ * time. Thread-safe.
  */
 public final class CoordinatorClient implements JobService {
   private static final Duration INITIAL_REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAXIMUM_REQUEST_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(30);
+
   /** How long the client retries while no coordinator has ever answered. */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private final ClusterAccess access;
@@ -54,23 +59,42 @@ public final class CoordinatorClient implements JobService {
 
   public CoordinatorClient(ClusterAccess access) {
     this.access = access;
-    this.socketFactory = access.trustedCertificates() == null ? null : createSocketFactory(access.trustedCertificates());
+    this.socketFactory =
+        access.trustedCertificates() == null
+            ? null
+            : createSocketFactory(access.trustedCertificates());
   }
 
   /** Returns a client for the cluster that {@link ClusterAccess#fromVariables} finds, if any. */
-  public static Optional<CoordinatorClient> fromVariables(Map<String, String> variables) { return ClusterAccess.fromVariables(variables).map(CoordinatorClient::new); }
+  public static Optional<CoordinatorClient> fromVariables(Map<String, String> variables) {
+    return ClusterAccess.fromVariables(variables).map(CoordinatorClient::new);
+  }
 
   @Override
-  public JobProgress submitJob(JobSubmission submission) { return callActive("submit", submission, JobProgress.class, Duration.ZERO, submission.toKey()); }
+  public JobProgress submitJob(JobSubmission submission) {
+    return callActive("submit", submission, JobProgress.class, Duration.ZERO, submission.toKey());
+  }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) { return callActive("progress", key, JobProgress.class, Duration.ZERO, key); }
+  public JobProgress awaitProgress(JobKey key) {
+    return callActive("progress", key, JobProgress.class, Duration.ZERO, key);
+  }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request) { return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null); }
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null);
+  }
 
-  /** Calls the coordinators in turn until the active one answers. {@code key} is the job whose outcome a failure leaves unknown. */
-  private <T> T callActive(String operation, Object request, Class<T> responseType, Duration processingTimeout, @Nullable JobKey key) {
+  /**
+   * Calls the coordinators in turn until the active one answers. {@code key} is the job whose
+   * outcome a failure leaves unknown.
+   */
+  private <T> T callActive(
+      String operation,
+      Object request,
+      Class<T> responseType,
+      Duration processingTimeout,
+      @Nullable JobKey key) {
     byte[] body = Json.encodeValue(request);
     long startNanos = System.nanoTime();
     Duration timeout = INITIAL_REQUEST_TIMEOUT;
@@ -83,7 +107,8 @@ public final class CoordinatorClient implements JobService {
         int index = (firstIndex + offset) % access.endpoints().size();
         URI endpoint = access.endpoints().get(index);
         try {
-          HttpURLConnection connection = openConnection(endpoint.resolve("/api/v1/" + operation), timeout, processingTimeout);
+          HttpURLConnection connection =
+              openConnection(endpoint.resolve("/api/v1/" + operation), timeout, processingTimeout);
           mayHaveBeenSent = true;
           byte[] response = exchangeBodies(connection, body);
           hasReachedCoordinator = true;
@@ -91,28 +116,44 @@ public final class CoordinatorClient implements JobService {
             activeIndex = index;
             return Json.decodeValue(response, responseType);
           }
-          if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) { throw decodeFailure(connection, response); }
+          if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) {
+            throw decodeFailure(connection, response);
+          }
           errors.add(endpoint + " is not active or cannot reach the store");
         } catch (IOException e) {
           if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
-            throw new StagewriteException(ErrorCode.INVALID_INPUT, "The certificate of " + endpoint + " is not trusted; check STAGEWRITE_TLS_CA: " + e.getMessage(), e);
+            throw new StagewriteException(
+                ErrorCode.INVALID_INPUT,
+                "The certificate of "
+                    + endpoint
+                    + " is not trusted; check STAGEWRITE_TLS_CA: "
+                    + e.getMessage(),
+                e);
           }
           hasTimedOut |= e instanceof SocketTimeoutException;
           errors.add(endpoint + ": " + e);
         }
       }
-      if (System.nanoTime() - startNanos > (hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT).toNanos()) {
+      if (System.nanoTime() - startNanos
+          > (hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT).toNanos()) {
         throw describeUnreachable(errors, mayHaveBeenSent ? key : null);
       }
       // A slow network looks like a paused coordinator, so each round allows more time.
-      timeout = hasTimedOut ? Collections.min(List.of(timeout.plus(timeout.dividedBy(2)), MAXIMUM_REQUEST_TIMEOUT)) : timeout;
+      timeout =
+          hasTimedOut
+              ? Collections.min(
+                  List.of(timeout.plus(timeout.dividedBy(2)), MAXIMUM_REQUEST_TIMEOUT))
+              : timeout;
       Sleeper.SYSTEM.sleep(RETRY_DELAY);
     }
   }
 
-  private HttpURLConnection openConnection(URI uri, Duration timeout, Duration processingTimeout) throws IOException {
+  private HttpURLConnection openConnection(URI uri, Duration timeout, Duration processingTimeout)
+      throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
-    if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) { secureConnection.setSSLSocketFactory(socketFactory); }
+    if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+    }
     connection.setConnectTimeout((int) timeout.toMillis());
     connection.setReadTimeout((int) timeout.plus(processingTimeout).toMillis());
     connection.setInstanceFollowRedirects(false);
@@ -123,37 +164,61 @@ public final class CoordinatorClient implements JobService {
     return connection;
   }
 
-  private static byte[] exchangeBodies(HttpURLConnection connection, byte[] body) throws IOException {
-    try (OutputStream output = connection.getOutputStream()) { output.write(body); }
-    try (InputStream input = connection.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST ? connection.getInputStream() : connection.getErrorStream()) {
+  private static byte[] exchangeBodies(HttpURLConnection connection, byte[] body)
+      throws IOException {
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(body);
+    }
+    try (InputStream input =
+        connection.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST
+            ? connection.getInputStream()
+            : connection.getErrorStream()) {
       return input == null ? new byte[0] : input.readAllBytes();
     }
   }
 
-  private static StagewriteException decodeFailure(HttpURLConnection connection, byte[] response) throws IOException {
+  private static StagewriteException decodeFailure(HttpURLConnection connection, byte[] response)
+      throws IOException {
     return "application/json".equals(connection.getContentType())
         ? Json.decodeValue(response, Failure.class).toException()
-        : StagewriteException.ofInvalidInput("%s answered %d %s; check STAGEWRITE_COORDINATORS", connection.getURL(), connection.getResponseCode(), connection.getResponseMessage());
+        : StagewriteException.ofInvalidInput(
+            "%s answered %d %s; check STAGEWRITE_COORDINATORS",
+            connection.getURL(), connection.getResponseCode(), connection.getResponseMessage());
   }
 
-  private static StagewriteException describeUnreachable(List<String> errors, @Nullable JobKey key) {
+  private static StagewriteException describeUnreachable(
+      List<String> errors, @Nullable JobKey key) {
     String cause = "No coordinator is available (" + String.join("; ", errors) + ")";
-    return key == null ? new StagewriteException(ErrorCode.FAILURE, cause, null)
-        : StagewriteException.of(ErrorCode.OUTCOME_UNKNOWN, "%s. The job may still commit. To resolve it, repeat this command with --job-id %s, or run: stagewrite job status --table %s --job-id %s", cause, key.jobId(), key.table(), key.jobId());
+    return key == null
+        ? new StagewriteException(ErrorCode.FAILURE, cause, null)
+        : StagewriteException.of(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "%s. The job may still commit. To resolve it, repeat this command with --job-id %s, or run: stagewrite job status --table %s --job-id %s",
+            cause,
+            key.jobId(),
+            key.table(),
+            key.jobId());
   }
 
   private static SSLSocketFactory createSocketFactory(Path pemFile) {
     try (InputStream input = Files.newInputStream(pemFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) { trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate); }
-      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
+      }
+      TrustManagerFactory trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trustManagers.getTrustManagers(), null);
       return context.getSocketFactory();
     } catch (IOException | GeneralSecurityException e) {
-      throw new StagewriteException(ErrorCode.INVALID_INPUT, "STAGEWRITE_TLS_CA names '" + pemFile + "', which holds no PEM certificates: " + e, e);
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "STAGEWRITE_TLS_CA names '" + pemFile + "', which holds no PEM certificates: " + e,
+          e);
     }
   }
 }

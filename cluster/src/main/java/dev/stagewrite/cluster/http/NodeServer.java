@@ -2,11 +2,9 @@ package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.coordinator.NotActiveException;
-import java.util.concurrent.CompletionException;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -23,6 +21,9 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
 /** The HTTP server of a coordinator or a worker: authentication, TLS, health and metrics. */
 final class NodeServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
@@ -30,7 +31,8 @@ final class NodeServer implements AutoCloseable {
   private final int eventLoopCount;
   private final Vertx vertx;
   private final Router router;
-  private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private volatile int port;
 
   /** Whether a node can do its work, with a value that serializes to a JSON object. */
@@ -39,56 +41,122 @@ final class NodeServer implements AutoCloseable {
   NodeServer(ServerSettings settings, int eventLoopCount, Supplier<Health> health) {
     this.settings = settings;
     this.eventLoopCount = eventLoopCount;
-    this.vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(eventLoopCount).setUseDaemonThread(true)
-        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
+    this.vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(
+                    new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
     this.router = Router.router(vertx);
     new JvmMemoryMetrics().bindTo(registry);
     new JvmThreadMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     router.route().handler(new Authenticator(settings));
-    router.get("/_admin/health").handler(context -> {
-      Health current = health.get();
-      sendJson(context, current.isReady() ? 200 : 503, current.details());
-    });
-    router.get("/_admin/metrics").blockingHandler(context -> context.response().putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8").end(registry.scrape()), false);
+    router
+        .get("/_admin/health")
+        .handler(
+            context -> {
+              Health current = health.get();
+              sendJson(context, current.isReady() ? 200 : 503, current.details());
+            });
+    router
+        .get("/_admin/metrics")
+        .blockingHandler(
+            context ->
+                context
+                    .response()
+                    .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+                    .end(registry.scrape()),
+            false);
   }
 
   static void sendJson(RoutingContext context, int statusCode, Object value) {
-    context.response().setStatusCode(statusCode).putHeader("Content-Type", "application/json").end(Buffer.buffer(Json.encodeValue(value)));
+    context
+        .response()
+        .setStatusCode(statusCode)
+        .putHeader("Content-Type", "application/json")
+        .end(Buffer.buffer(Json.encodeValue(value)));
   }
 
-  /** Answers with a {@link Failure}. Status 503 tells a client to try again, here or on another coordinator. */
-static void sendFailure(RoutingContext context, Throwable thrown) {
-  Failure failure = describeFailure(thrown);
-  boolean isRetryable = thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
-  sendJson(context, isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? 400 : 500, failure);
-}
+  /**
+   * Answers with a {@link Failure}. Status 503 tells a client to try again, here or on another
+   * coordinator.
+   */
+  static void sendFailure(RoutingContext context, Throwable thrown) {
+    Failure failure = describeFailure(thrown);
+    boolean isRetryable =
+        thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
+    sendJson(
+        context,
+        isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? 400 : 500,
+        failure);
+  }
 
-static Failure describeFailure(Throwable thrown) { return Failure.of(thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown); }
+  static Failure describeFailure(Throwable thrown) {
+    return Failure.of(
+        thrown instanceof CompletionException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown);
+  }
 
-Vertx getVertx() { return vertx; }
+  Vertx getVertx() {
+    return vertx;
+  }
 
-  Router getRouter() { return router; }
+  Router getRouter() {
+    return router;
+  }
 
-  MeterRegistry getRegistry() { return registry; }
+  MeterRegistry getRegistry() {
+    return registry;
+  }
 
-  int getPort() { return port; }
+  int getPort() {
+    return port;
+  }
 
   /** Returns once the port is bound. */
   void startListening() {
-    HttpServerOptions options = new HttpServerOptions().setAcceptBacklog(ACCEPT_BACKLOG).setHttp2ClearTextEnabled(false)
-        .setMaxWebSocketMessageSize(WebSocketConnections.MESSAGE_LIMIT_BYTES).setPerMessageWebSocketCompressionSupported(false).setPerFrameWebSocketCompressionSupported(false);
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setHttp2ClearTextEnabled(false)
+            .setMaxWebSocketMessageSize(WebSocketConnections.MESSAGE_LIMIT_BYTES)
+            .setPerMessageWebSocketCompressionSupported(false)
+            .setPerFrameWebSocketCompressionSupported(false);
     if (settings.certificate() != null && settings.privateKey() != null) {
-      options.setSsl(true).setKeyCertOptions(new PemKeyCertOptions().setCertPath(settings.certificate().toString()).setKeyPath(settings.privateKey().toString()));
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(settings.certificate().toString())
+                  .setKeyPath(settings.privateKey().toString()));
     }
     // Vert.x shares one free port between the servers that ask for the same negative port.
     int requestedPort = settings.port() == 0 ? -1 : settings.port();
-    Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options).requestHandler(router).listen(requestedPort, settings.host()).onSuccess(server -> port = server.actualPort());
+    Supplier<Deployable> listener =
+        () ->
+            context ->
+                vertx
+                    .createHttpServer(options)
+                    .requestHandler(router)
+                    .listen(requestedPort, settings.host())
+                    .onSuccess(server -> port = server.actualPort());
     try {
-      vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount)).toCompletionStage().toCompletableFuture().join();
+      vertx
+          .deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
     } catch (CompletionException e) {
       close();
-      throw new StagewriteException(ErrorCode.FAILURE, "Cannot listen on " + settings.host() + ":" + settings.port() + ": " + e.getCause(), e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Cannot listen on " + settings.host() + ":" + settings.port() + ": " + e.getCause(),
+          e);
     }
   }
 

@@ -1,16 +1,18 @@
 package dev.stagewrite.cluster.http;
 
-import dev.stagewrite.cluster.coordinator.Coordinator;
-import java.io.IOException;
-import java.io.InputStream;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import dev.stagewrite.cluster.catalog.TableCatalog;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.core.storage.Location;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+
 /** The status page: static files, and the JSON documents that its script renders. */
 final class StatusRoutes {
   private final Coordinator coordinator;
@@ -25,18 +27,37 @@ final class StatusRoutes {
     addFile(router, "/", "status.html", "text/html");
     addFile(router, "/status.css", "status.css", "text/css");
     addFile(router, "/status.js", "status.js", "text/javascript");
-    router.get("/status.json").blockingHandler(context -> NodeServer.sendJson(context, 200, coordinator.getStatus()), false);
-    router.get("/history.json").handler(context ->
-        Future.succeededFuture(context.request().getParam("table", "")).map(Location::parse).compose(table -> Future.fromCompletionStage(catalog.readHistory(table)))
-            .onSuccess(versions -> NodeServer.sendJson(context, 200, Map.of("versions", versions)))
-            .onFailure(thrown -> NodeServer.sendFailure(context, thrown)));
+    router
+        .get("/status.json")
+        .blockingHandler(
+            context -> NodeServer.sendJson(context, 200, coordinator.getStatus()), false);
+    router
+        .get("/history.json")
+        .handler(
+            context ->
+                Future.succeededFuture(context.request().getParam("table", ""))
+                    .map(Location::parse)
+                    .compose(table -> Future.fromCompletionStage(catalog.readHistory(table)))
+                    .onSuccess(
+                        versions -> NodeServer.sendJson(context, 200, Map.of("versions", versions)))
+                    .onFailure(thrown -> NodeServer.sendFailure(context, thrown)));
   }
 
   private static void addFile(Router router, String path, String resourceName, String mediaType) {
-    try (InputStream input = requireNonNull(StatusRoutes.class.getResourceAsStream(resourceName), resourceName)) {
+    try (InputStream input =
+        requireNonNull(StatusRoutes.class.getResourceAsStream(resourceName), resourceName)) {
       byte[] content = input.readAllBytes();
-      router.get(path).handler(context -> context.response().putHeader("Content-Type", mediaType + "; charset=utf-8")
-          .putHeader("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'").putHeader("X-Content-Type-Options", "nosniff").end(Buffer.buffer(content)));
+      router
+          .get(path)
+          .handler(
+              context ->
+                  context
+                      .response()
+                      .putHeader("Content-Type", mediaType + "; charset=utf-8")
+                      .putHeader(
+                          "Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+                      .putHeader("X-Content-Type-Options", "nosniff")
+                      .end(Buffer.buffer(content)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

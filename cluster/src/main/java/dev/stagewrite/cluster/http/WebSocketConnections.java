@@ -1,15 +1,17 @@
 package dev.stagewrite.cluster.http;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.stagewrite.core.Json;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
 import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.core.Json;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.WebSocketBase;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Carries the messages of an endpoint over a WebSocket, as JSON. */
 final class WebSocketConnections {
   static final String WORK_PATH = "/api/v1/work";
@@ -24,31 +26,47 @@ final class WebSocketConnections {
    * @param messageListener runs for each received message
    * @return an idempotent action that closes both; the socket's close handler must run it
    */
-  static <I, O> Runnable attachEndpoint(WebSocketBase socket, MessageEndpoint<I, O> endpoint, Class<I> inputType, Runnable messageListener) {
+  static <I, O> Runnable attachEndpoint(
+      WebSocketBase socket,
+      MessageEndpoint<I, O> endpoint,
+      Class<I> inputType,
+      Runnable messageListener) {
     Context eventLoop = requireNonNull(Vertx.currentContext());
     AtomicBoolean isClosed = new AtomicBoolean();
-    // Every write goes through the event loop's queue, which keeps the order of messages from different threads.
-    MessageEndpoint.Receiver<I> receiver = endpoint.acceptConnection(message -> {
-      if (!isClosed.get()) { eventLoop.runOnContext(unused -> socket.writeBinaryMessage(Buffer.buffer(Json.encodeValue(requireNonNull(message))))); }
-    });
-    Runnable close = () -> {
-      if (isClosed.compareAndSet(false, true)) {
-        receiver.closeConnection();
-        socket.close();
-      }
-    };
-    socket.binaryMessageHandler(buffer -> {
-      try {
-        if (!isClosed.get()) {
-          messageListener.run();
-          receiver.receiveMessage(Json.decodeValue(buffer.getBytes(), inputType));
-        }
-      } catch (RuntimeException e) {
-        // The next connection starts from the worker's whole state, so nothing is lost with this one.
-        LOGGER.error("Closing the connection to {} after a message failed", socket.remoteAddress(), e);
-        close.run();
-      }
-    });
+    // Every write goes through the event loop's queue, which keeps the order of messages from
+    // different threads.
+    MessageEndpoint.Receiver<I> receiver =
+        endpoint.acceptConnection(
+            message -> {
+              if (!isClosed.get()) {
+                eventLoop.runOnContext(
+                    unused ->
+                        socket.writeBinaryMessage(
+                            Buffer.buffer(Json.encodeValue(requireNonNull(message)))));
+              }
+            });
+    Runnable close =
+        () -> {
+          if (isClosed.compareAndSet(false, true)) {
+            receiver.closeConnection();
+            socket.close();
+          }
+        };
+    socket.binaryMessageHandler(
+        buffer -> {
+          try {
+            if (!isClosed.get()) {
+              messageListener.run();
+              receiver.receiveMessage(Json.decodeValue(buffer.getBytes(), inputType));
+            }
+          } catch (RuntimeException e) {
+            // The next connection starts from the worker's whole state, so nothing is lost with
+            // this one.
+            LOGGER.error(
+                "Closing the connection to {} after a message failed", socket.remoteAddress(), e);
+            close.run();
+          }
+        });
     socket.exceptionHandler(failure -> close.run());
     return close;
   }

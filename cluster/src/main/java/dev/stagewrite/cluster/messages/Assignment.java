@@ -6,7 +6,8 @@ package dev.stagewrite.cluster.messages;
  * @param mayBeStaged whether the worker looks for the batch's record before it runs the batch
  * @param delayMillis an injected wait before staging
  */
-public record Assignment(long id, PlanKey plan, int batchIndex, Kind kind, boolean mayBeStaged, long delayMillis) {
+public record Assignment(
+    long id, PlanKey plan, int batchIndex, Kind kind, boolean mayBeStaged, long delayMillis) {
   /** How the attempt runs. */
   public enum Kind {
     REGULAR,
@@ -19,8 +20,12 @@ public record Assignment(long id, PlanKey plan, int batchIndex, Kind kind, boole
   }
 
   /** Returns whether the attempt is an injected fault, which runs to its end. */
-  public boolean survivesLosing() { return kind == Kind.REPLAYED || kind == Kind.ZOMBIE; }
+  public boolean survivesLosing() {
+    return kind == Kind.REPLAYED || kind == Kind.ZOMBIE;
+  }
 
   /** Returns the prefix of log lines about the attempt. */
-  public String describeBatch() { return "job=" + plan.job().jobId() + " batch=" + batchIndex; }
+  public String describeBatch() {
+    return "job=" + plan.job().jobId() + " batch=" + batchIndex;
+  }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.messages;
 
 import java.util.function.Consumer;
+
 /**
  * One side of ordered, bidirectional connections.
  *
@@ -9,7 +10,10 @@ import java.util.function.Consumer;
  */
 @FunctionalInterface
 public interface MessageEndpoint<I, O> {
-  /** Accepts a connection. {@code sender} must not block, and drops messages once the connection has failed. */
+  /**
+   * Accepts a connection. {@code sender} must not block, and drops messages once the connection has
+   * failed.
+   */
   Receiver<I> acceptConnection(Consumer<O> sender);
 
   /** The receiving side of one connection. Its methods do not block. */

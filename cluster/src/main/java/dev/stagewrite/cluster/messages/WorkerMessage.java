@@ -4,36 +4,53 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.job.Fragment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
- * What a worker sends to the active coordinator: all events since its previous message. A message with empty lists is a heartbeat.
+ * What a worker sends to the active coordinator: all events since its previous message. A message
+ * with empty lists is a heartbeat.
  *
  * @param registration present in the first message of each connection and epoch
  * @param isDraining whether the worker accepts no further assignments
  */
-public record WorkerMessage(long epoch, @Nullable Registration registration, List<Computed> computed, List<Report> reports, boolean isDraining) {
+public record WorkerMessage(
+    long epoch,
+    @Nullable Registration registration,
+    List<Computed> computed,
+    List<Report> reports,
+    boolean isDraining) {
   /**
-   * The whole state of a worker, from which a coordinator adopts the attempts that its predecessor assigned.
+   * The whole state of a worker, from which a coordinator adopts the attempts that its predecessor
+   * assigned.
    *
    * @param pending the attempts that have yet to release a slot, oldest first
    * @param uploading the other attempts that have not been reported
    */
-  public record Registration(String name, int slotCount, List<Assignment> pending, List<Assignment> uploading) {}
+  public record Registration(
+      String name, int slotCount, List<Assignment> pending, List<Assignment> uploading) {}
 
   /**
    * An attempt has released its slot, and is uploading.
    *
    * @param waitNanos the time that it waited for a slot or for upload capacity
    */
-  public record Computed(long assignmentId, long inputSizeBytes, long computeNanos, long waitNanos) {}
+  public record Computed(
+      long assignmentId, long inputSizeBytes, long computeNanos, long waitNanos) {}
 
   /**
-   * The end of an attempt. If {@code fragment} and {@code failure} are both null, the worker gave the batch back or the job had ended.
+   * The end of an attempt. If {@code fragment} and {@code failure} are both null, the worker gave
+   * the batch back or the job had ended.
    *
    * @param fragment the record that won
    * @param wasAlreadyStaged whether the worker found the record and did not run the batch
    */
-  public record Report(long assignmentId, @Nullable Fragment fragment, @Nullable Failure failure, boolean wasAlreadyStaged) {
+  public record Report(
+      long assignmentId,
+      @Nullable Fragment fragment,
+      @Nullable Failure failure,
+      boolean wasAlreadyStaged) {
     /** Returns a report without a result. */
-    public static Report ofReturned(long assignmentId) { return new Report(assignmentId, null, null, false); }
+    public static Report ofReturned(long assignmentId) {
+      return new Report(assignmentId, null, null, false);
+    }
   }
 }

@@ -2,20 +2,27 @@ package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.messages.Assignment;
 import org.jspecify.annotations.Nullable;
+
 /** An assignment that a worker holds. */
 final class Delivery {
   /** The load of a slot that holds as many batches as its prefetch depth. */
   static final long SLOT_LOAD = 1 << 20;
+
   final Assignment assignment;
   final WorkerSession worker;
   final long assignedAtNanos;
+
   /** The share of a slot's prefetch capacity that it takes until it is computed. */
   final long load;
+
   /** When it stopped waiting behind other deliveries of the worker. */
   long startedAtNanos;
+
   boolean hasStarted;
+
   /** Whether a predecessor assigned it, so that its times are no samples. */
   boolean isAdopted;
+
   /** Null while the job of an adopted delivery is not loaded. */
   @Nullable JobSchedule job;
 

@@ -1,47 +1,68 @@
 package dev.stagewrite.cluster.scheduling;
 
+import dev.stagewrite.cluster.messages.Assignment;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.stagewrite.cluster.messages.Assignment;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.security.SecureRandom;
 import java.util.Set;
-/** Hands batches to workers: fairly between jobs, idle slots before prefetch, and at a job's tail by moving and duplicating attempts. */
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Hands batches to workers: fairly between jobs, idle slots before prefetch, and at a job's tail by
+ * moving and duplicating attempts.
+ */
 final class Dispatcher {
   /** The scheduled jobs, least recently served first. */
   final List<JobSchedule> jobs = new ArrayList<>();
+
   final Set<WorkerSession> workers = new LinkedHashSet<>();
   private final Set<WorkerSession> workersWithDirectives = new LinkedHashSet<>();
   private final long epoch;
   private final EventCounters counters;
-  /** Random, so that it cannot collide with the ids that a worker holds from another coordinator. */
+
+  /**
+   * Random, so that it cannot collide with the ids that a worker holds from another coordinator.
+   */
   private long nextAssignmentId = new SecureRandom().nextLong() >>> 2;
 
-  Dispatcher(long epoch, EventCounters counters) { this.epoch = epoch; this.counters = counters; }
+  Dispatcher(long epoch, EventCounters counters) {
+    this.epoch = epoch;
+    this.counters = counters;
+  }
 
   /** Fills the slots and the prefetch capacity of one worker. */
   void fillWorker(WorkerSession worker, long nowNanos) {
     boolean hasWork = true;
-    while (hasWork && worker.hasPrefetchCapacity()) { hasWork = assignNextBatch(worker, nowNanos); }
+    while (hasWork && worker.hasPrefetchCapacity()) {
+      hasWork = assignNextBatch(worker, nowNanos);
+    }
   }
 
   /** Fills all workers evenly, then uses the slots that stay idle to shorten the tail. */
   void fillAllWorkers(long nowNanos) {
-    if (jobs.isEmpty()) { return; }
+    if (jobs.isEmpty()) {
+      return;
+    }
     assignInRounds(WorkerSession::hasIdleSlot, nowNanos);
     assignInRounds(WorkerSession::hasPrefetchCapacity, nowNanos);
-    List<WorkerSession> idleWorkers = workers.stream().filter(WorkerSession::hasIdleSlot).sorted(Comparator.comparing(WorkerSession::isSlow)).toList();
+    List<WorkerSession> idleWorkers =
+        workers.stream()
+            .filter(WorkerSession::hasIdleSlot)
+            .sorted(Comparator.comparing(WorkerSession::isSlow))
+            .toList();
     if (!idleWorkers.isEmpty()) {
       moveWaitingBatches(idleWorkers, nowNanos);
-      for (JobSchedule job : jobs) { speculateOnStragglers(job, idleWorkers, nowNanos); }
+      for (JobSchedule job : jobs) {
+        speculateOnStragglers(job, idleWorkers, nowNanos);
+      }
     }
   }
 
@@ -50,7 +71,9 @@ final class Dispatcher {
     while (!candidates.isEmpty()) {
       List<WorkerSession> served = new ArrayList<>();
       for (WorkerSession worker : candidates) {
-        if (hasCapacity.test(worker) && assignNextBatch(worker, nowNanos)) { served.add(worker); }
+        if (hasCapacity.test(worker) && assignNextBatch(worker, nowNanos)) {
+          served.add(worker);
+        }
       }
       candidates = served;
     }
@@ -74,42 +97,83 @@ final class Dispatcher {
 
   /** Moves prefetched batches from the longest queues to idle slots. */
   private void moveWaitingBatches(List<WorkerSession> idleWorkers, long nowNanos) {
-    Queue<WorkerSession> sources = new PriorityQueue<>(Comparator.comparing(WorkerSession::isSlow).thenComparingInt(WorkerSession::countWaiting).reversed());
-    workers.stream().filter(worker -> worker.countWaiting() > 0 && !worker.isUnresponsive).forEach(sources::add);
+    Queue<WorkerSession> sources =
+        new PriorityQueue<>(
+            Comparator.comparing(WorkerSession::isSlow)
+                .thenComparingInt(WorkerSession::countWaiting)
+                .reversed());
+    workers.stream()
+        .filter(worker -> worker.countWaiting() > 0 && !worker.isUnresponsive)
+        .forEach(sources::add);
     for (WorkerSession target : idleWorkers) {
       while (target.hasIdleSlot() && !target.isSlow() && !sources.isEmpty()) {
         Delivery delivery = sources.element().getLastWaiting();
         JobSchedule job = delivery.job;
-        if (job != null && job.failures.isAvoided(target)) { break; }
+        if (job != null && job.failures.isAvoided(target)) {
+          break;
+        }
         WorkerSession source = sources.remove();
         if (job != null && jobs.contains(job)) {
           Assignment moved = delivery.assignment;
-          assignWork(job, new JobSchedule.Work(moved.batchIndex(), moved.kind(), moved.mayBeStaged(), moved.delayMillis()), target, nowNanos);
+          assignWork(
+              job,
+              new JobSchedule.Work(
+                  moved.batchIndex(), moved.kind(), moved.mayBeStaged(), moved.delayMillis()),
+              target,
+              nowNanos);
           cancelDelivery(delivery, nowNanos);
           counters.incrementCount(EventCounters.Event.MOVED_ATTEMPTS);
-          if (source.countWaiting() > 0) { sources.add(source); }
+          if (source.countWaiting() > 0) {
+            sources.add(source);
+          }
         }
       }
     }
   }
 
-  private void speculateOnStragglers(JobSchedule job, List<WorkerSession> idleWorkers, long nowNanos) {
-    Deque<WorkerSession> targets = idleWorkers.stream().filter(worker -> !job.failures.isAvoided(worker)).collect(Collectors.toCollection(ArrayDeque::new));
+  private void speculateOnStragglers(
+      JobSchedule job, List<WorkerSession> idleWorkers, long nowNanos) {
+    Deque<WorkerSession> targets =
+        idleWorkers.stream()
+            .filter(worker -> !job.failures.isAvoided(worker))
+            .collect(Collectors.toCollection(ArrayDeque::new));
     for (Delivery straggler : job.findStragglers(nowNanos)) {
-      while (!targets.isEmpty() && !targets.element().hasIdleSlot()) { targets.remove(); }
-      // Another worker is preferred, but a request that hangs can also be overtaken on the same one.
-      targets.stream().filter(worker -> worker.hasIdleSlot() && !worker.equals(straggler.worker)).findFirst()
+      while (!targets.isEmpty() && !targets.element().hasIdleSlot()) {
+        targets.remove();
+      }
+      // Another worker is preferred, but a request that hangs can also be overtaken on the same
+      // one.
+      targets.stream()
+          .filter(worker -> worker.hasIdleSlot() && !worker.equals(straggler.worker))
+          .findFirst()
           .or(() -> Optional.ofNullable(targets.peek()))
-          .filter(target -> !(target.isSlow() && straggler.worker.isSlow() && straggler.worker.isComputing(straggler)))
-          .ifPresent(target -> {
-            assignWork(job, job.createRepeatedWork(straggler.assignment.batchIndex()), target, nowNanos);
-            counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
-          });
+          .filter(
+              target ->
+                  !(target.isSlow()
+                      && straggler.worker.isSlow()
+                      && straggler.worker.isComputing(straggler)))
+          .ifPresent(
+              target -> {
+                assignWork(
+                    job,
+                    job.createRepeatedWork(straggler.assignment.batchIndex()),
+                    target,
+                    nowNanos);
+                counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
+              });
     }
   }
 
-  private void assignWork(JobSchedule job, JobSchedule.Work work, WorkerSession worker, long nowNanos) {
-    Assignment assignment = new Assignment(nextAssignmentId++, job.plan, work.batchIndex(), work.kind(), work.mayBeStaged(), work.delayMillis());
+  private void assignWork(
+      JobSchedule job, JobSchedule.Work work, WorkerSession worker, long nowNanos) {
+    Assignment assignment =
+        new Assignment(
+            nextAssignmentId++,
+            job.plan,
+            work.batchIndex(),
+            work.kind(),
+            work.mayBeStaged(),
+            work.delayMillis());
     Delivery delivery = new Delivery(assignment, worker, job.timings.getDepth(), nowNanos);
     delivery.job = job;
     job.load += delivery.load;
@@ -124,7 +188,9 @@ final class Dispatcher {
   void removeDelivery(Delivery delivery, long nowNanos) {
     delivery.worker.deliveries.remove(delivery.assignment.id());
     delivery.worker.releaseSlot(delivery, nowNanos);
-    if (delivery.job != null) { delivery.job.removeAttempt(delivery); }
+    if (delivery.job != null) {
+      delivery.job.removeAttempt(delivery);
+    }
   }
 
   /** Removes a delivery and tells its worker to stop it. */

@@ -3,46 +3,70 @@ package dev.stagewrite.cluster.scheduling;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+
 /** Tells a batch that fails from a worker that fails, within one job. */
 final class FailureTracker {
   /** The failures of one batch that fail its job. */
   static final int FAILURE_LIMIT = 4;
+
   /** The crash score from which a batch runs in a child process. */
   static final int ISOLATION_SCORE = 2;
+
   private static final long INITIAL_BACKOFF_NANOS = 10_000_000;
   private static final int MAXIMUM_BACKOFF_EXPONENT = 10;
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Integer> crashScores = new HashMap<>();
+
   /** The workers whose latest attempt failed. */
   private final Map<WorkerSession, Backoff> backoffs = new HashMap<>();
+
   private boolean hasHealthyWorker = true;
 
   private record Backoff(int exponent, long endNanos) {}
 
   /** Counts a failure against a batch, and returns whether it has reached the limit. */
-  boolean addBatchFailure(int batchIndex) { return failureCounts.merge(batchIndex, 1, Integer::sum) >= FAILURE_LIMIT; }
+  boolean addBatchFailure(int batchIndex) {
+    return failureCounts.merge(batchIndex, 1, Integer::sum) >= FAILURE_LIMIT;
+  }
 
   void addWorkerFailure(WorkerSession worker, long nowNanos) {
     Backoff previous = backoffs.get(worker);
-    int exponent = previous == null ? 0 : Math.min(MAXIMUM_BACKOFF_EXPONENT, previous.exponent() + 1);
+    int exponent =
+        previous == null ? 0 : Math.min(MAXIMUM_BACKOFF_EXPONENT, previous.exponent() + 1);
     backoffs.put(worker, new Backoff(exponent, nowNanos + (INITIAL_BACKOFF_NANOS << exponent)));
   }
 
-  void addCrashScore(int batchIndex, int score) { crashScores.merge(batchIndex, score, Integer::sum); }
+  void addCrashScore(int batchIndex, int score) {
+    crashScores.merge(batchIndex, score, Integer::sum);
+  }
 
-  boolean needsIsolation(int batchIndex) { return crashScores.getOrDefault(batchIndex, 0) >= ISOLATION_SCORE; }
+  boolean needsIsolation(int batchIndex) {
+    return crashScores.getOrDefault(batchIndex, 0) >= ISOLATION_SCORE;
+  }
 
-  void forgetBatch(int batchIndex) { crashScores.remove(batchIndex); }
+  void forgetBatch(int batchIndex) {
+    crashScores.remove(batchIndex);
+  }
 
-  void forgetWorker(WorkerSession worker) { backoffs.remove(worker); }
+  void forgetWorker(WorkerSession worker) {
+    backoffs.remove(worker);
+  }
 
   /** Notes whether any of {@code workers} could take over from the failing ones. */
   void updateHealth(Collection<WorkerSession> workers) {
-    hasHealthyWorker = backoffs.isEmpty() || workers.stream().anyMatch(worker -> worker.isAvailable() && !backoffs.containsKey(worker));
+    hasHealthyWorker =
+        backoffs.isEmpty()
+            || workers.stream()
+                .anyMatch(worker -> worker.isAvailable() && !backoffs.containsKey(worker));
   }
 
-  /** Returns whether repeated attempts are kept from a worker, so that a broken one cannot use up a batch's failure limit. */
-  boolean isAvoided(WorkerSession worker) { return hasHealthyWorker && backoffs.containsKey(worker); }
+  /**
+   * Returns whether repeated attempts are kept from a worker, so that a broken one cannot use up a
+   * batch's failure limit.
+   */
+  boolean isAvoided(WorkerSession worker) {
+    return hasHealthyWorker && backoffs.containsKey(worker);
+  }
 
   /** Returns whether a worker gets no batch of the job at this time. */
   boolean isBackingOff(WorkerSession worker, long nowNanos) {

@@ -2,9 +2,14 @@ package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.job.Fragment;
-/** Receives the events of one job. It is called under the scheduler's monitor, and must not block. */
+
+/**
+ * Receives the events of one job. It is called under the scheduler's monitor, and must not block.
+ */
 public interface JobListener {
-  /** Takes the record of a batch. The listener must later call {@link Scheduler#finishCollection}. */
+  /**
+   * Takes the record of a batch. The listener must later call {@link Scheduler#finishCollection}.
+   */
   void collectFragment(Fragment fragment);
 
   /** Stops the job, because one of its batches keeps failing. */

@@ -1,25 +1,31 @@
 package dev.stagewrite.cluster.scheduling;
 
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.core.commit.Committer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.stagewrite.cluster.messages.Assignment;
 import java.util.BitSet;
-import dev.stagewrite.core.commit.Committer;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import dev.stagewrite.cluster.api.InjectedFaults;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.cluster.messages.PlanKey;
 import java.util.concurrent.TimeUnit;
-/** The batches of one job that have yet to be staged. Memory is one bit for each batch, plus the running attempts. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of one job that have yet to be staged. Memory is one bit for each batch, plus the
+ * running attempts.
+ */
 public final class JobSchedule {
   /** How far beyond the last batch known to be staged a resumed job looks for records. */
   private static final int LOOKUP_MARGIN = 4096;
+
   /** Dispatch pauses while this many records wait for the committer. */
   private static final int COLLECTION_LIMIT = 8192;
+
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int REPORTED_STRAGGLER_LIMIT = 20;
   private static final long PROCESS_START_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -27,8 +33,10 @@ public final class JobSchedule {
   final JobListener listener;
   final BatchTimings timings = new BatchTimings();
   final FailureTracker failures = new FailureTracker();
+
   /** The sum of the loads of the job's deliveries that have yet to compute. */
   long load;
+
   int collectingCount;
   private final InjectedFaults faults;
   private final int intermediateBatchCount;
@@ -48,9 +56,16 @@ public final class JobSchedule {
   /**
    * Creates the schedule of the batches in {@code missingIndexes}, of which it takes ownership.
    *
-   * @param dispatchLimit the approximate bound of the indexes that earlier coordinators assigned; -1 for a new job
+   * @param dispatchLimit the approximate bound of the indexes that earlier coordinators assigned;
+   *     -1 for a new job
    */
-  public JobSchedule(PlanKey plan, BitSet missingIndexes, int intermediateBatchCount, int dispatchLimit, InjectedFaults faults, JobListener listener) {
+  public JobSchedule(
+      PlanKey plan,
+      BitSet missingIndexes,
+      int intermediateBatchCount,
+      int dispatchLimit,
+      InjectedFaults faults,
+      JobListener listener) {
     this.plan = plan;
     this.missingIndexes = missingIndexes;
     this.intermediateBatchCount = intermediateBatchCount;
@@ -62,15 +77,26 @@ public final class JobSchedule {
 
   /** Removes and returns the next batch that {@code worker} may run. */
   @Nullable Work pollWork(WorkerSession worker, long nowNanos) {
-    if (collectingCount >= COLLECTION_LIMIT || failures.isBackingOff(worker, nowNanos)) { return null; }
+    if (collectingCount >= COLLECTION_LIMIT || failures.isBackingOff(worker, nowNanos)) {
+      return null;
+    }
     while (!retryQueue.isEmpty() && !failures.isAvoided(worker)) {
       int index = retryQueue.remove();
-      if (needsAttempt(index)) { return createRepeatedWork(index); }
+      if (needsAttempt(index)) {
+        return createRepeatedWork(index);
+      }
     }
-    if (!injectedQueue.isEmpty()) { replayCount++; return injectedQueue.remove(); }
-    for (int index = missingIndexes.nextSetBit(cursor); index >= 0 && isRunnable(index); index = missingIndexes.nextSetBit(cursor)) {
+    if (!injectedQueue.isEmpty()) {
+      replayCount++;
+      return injectedQueue.remove();
+    }
+    for (int index = missingIndexes.nextSetBit(cursor);
+        index >= 0 && isRunnable(index);
+        index = missingIndexes.nextSetBit(cursor)) {
       cursor = index + 1;
-      if (needsAttempt(index)) { return createFirstWork(index); }
+      if (needsAttempt(index)) {
+        return createFirstWork(index);
+      }
     }
     return null;
   }
@@ -80,28 +106,41 @@ public final class JobSchedule {
       remainingZombieCount--;
       injectedQueue.add(new Work(index, Assignment.Kind.ZOMBIE, false, 0));
     }
-    Assignment.Kind kind = faults.replaysBatch(index) ? Assignment.Kind.REPLAYED : Assignment.Kind.REGULAR;
-    if (kind == Assignment.Kind.REPLAYED) { injectedQueue.add(new Work(index, kind, false, 0)); }
+    Assignment.Kind kind =
+        faults.replaysBatch(index) ? Assignment.Kind.REPLAYED : Assignment.Kind.REGULAR;
+    if (kind == Assignment.Kind.REPLAYED) {
+      injectedQueue.add(new Work(index, kind, false, 0));
+    }
     return new Work(index, kind, index < lookupLimit, faults.getDelayMillis(index));
   }
 
   /** Returns a redelivery or a speculative attempt. */
   Work createRepeatedWork(int index) {
     replayCount++;
-    return new Work(index, failures.needsIsolation(index) ? Assignment.Kind.ISOLATED : Assignment.Kind.REGULAR, true, 0);
+    return new Work(
+        index,
+        failures.needsIsolation(index) ? Assignment.Kind.ISOLATED : Assignment.Kind.REGULAR,
+        true,
+        0);
   }
 
   private boolean isRunnable(int index) {
-    if (!isExchangeStaged && index >= intermediateBatchCount) { isExchangeStaged = missingIndexes.nextSetBit(0) >= intermediateBatchCount; }
+    if (!isExchangeStaged && index >= intermediateBatchCount) {
+      isExchangeStaged = missingIndexes.nextSetBit(0) >= intermediateBatchCount;
+    }
     return isExchangeStaged || index < intermediateBatchCount;
   }
 
-  private boolean needsAttempt(int index) { return missingIndexes.get(index) && !deliveriesByIndex.containsKey(index); }
+  private boolean needsAttempt(int index) {
+    return missingIndexes.get(index) && !deliveriesByIndex.containsKey(index);
+  }
 
   /** Counts a delivery as a running attempt of its batch. */
   void addAttempt(Delivery delivery) {
     if (delivery.assignment.kind() != Assignment.Kind.ZOMBIE) {
-      deliveriesByIndex.computeIfAbsent(delivery.assignment.batchIndex(), index -> new ArrayList<>(1)).add(delivery);
+      deliveriesByIndex
+          .computeIfAbsent(delivery.assignment.batchIndex(), index -> new ArrayList<>(1))
+          .add(delivery);
     }
   }
 
@@ -111,51 +150,93 @@ public final class JobSchedule {
     List<Delivery> attempts = deliveriesByIndex.get(index);
     if (attempts != null && attempts.remove(delivery) && attempts.isEmpty()) {
       deliveriesByIndex.remove(index);
-      if (missingIndexes.get(index)) { retryQueue.add(index); }
+      if (missingIndexes.get(index)) {
+        retryQueue.add(index);
+      }
     }
   }
 
-  List<Delivery> getAttempts(int index) { return List.copyOf(deliveriesByIndex.getOrDefault(index, List.of())); }
+  List<Delivery> getAttempts(int index) {
+    return List.copyOf(deliveriesByIndex.getOrDefault(index, List.of()));
+  }
 
-  boolean isMissing(int index) { return missingIndexes.get(index); }
+  boolean isMissing(int index) {
+    return missingIndexes.get(index);
+  }
 
   void markStaged(int index, boolean wasAlreadyStaged) {
     missingIndexes.clear(index);
     failures.forgetBatch(index);
-    if (wasAlreadyStaged && lookupLimit > 0) { lookupLimit = Math.max(lookupLimit, index + LOOKUP_MARGIN); }
+    if (wasAlreadyStaged && lookupLimit > 0) {
+      lookupLimit = Math.max(lookupLimit, index + LOOKUP_MARGIN);
+    }
   }
 
   /** Queues a batch whose record the committer could not take. */
-  void markMissing(int index) { missingIndexes.set(index); retryQueue.add(index); }
+  void markMissing(int index) {
+    missingIndexes.set(index);
+    retryQueue.add(index);
+  }
 
-  /** Returns, for each batch that merits a speculative attempt, its newest attempt; the oldest come first. */
+  /**
+   * Returns, for each batch that merits a speculative attempt, its newest attempt; the oldest come
+   * first.
+   */
   List<Delivery> findStragglers(long nowNanos) {
     List<Delivery> stragglers = new ArrayList<>();
-    deliveriesByIndex.forEach((index, attempts) -> {
-      if (missingIndexes.get(index) && attempts.size() < CONCURRENT_ATTEMPT_LIMIT
-          && attempts.stream().allMatch(attempt -> (attempts.size() == 1 && attempt.worker.isSlow() && attempt.worker.isComputing(attempt)) || isOverdue(attempt, attempts.size(), nowNanos))) {
-        stragglers.add(attempts.get(attempts.size() - 1));
-      }
-    });
+    deliveriesByIndex.forEach(
+        (index, attempts) -> {
+          if (missingIndexes.get(index)
+              && attempts.size() < CONCURRENT_ATTEMPT_LIMIT
+              && attempts.stream()
+                  .allMatch(
+                      attempt ->
+                          (attempts.size() == 1
+                                  && attempt.worker.isSlow()
+                                  && attempt.worker.isComputing(attempt))
+                              || isOverdue(attempt, attempts.size(), nowNanos))) {
+            stragglers.add(attempts.get(attempts.size() - 1));
+          }
+        });
     stragglers.sort(Comparator.comparingLong(attempt -> attempt.startedAtNanos - nowNanos));
     return stragglers;
   }
 
   private boolean isOverdue(Delivery attempt, int attemptCount, long nowNanos) {
-    long allowanceNanos = attempt.assignment.kind() == Assignment.Kind.ISOLATED ? PROCESS_START_NANOS : 0;
-    return attempt.hasStarted && nowNanos - attempt.startedAtNanos > timings.getStragglerThresholdNanos() * attemptCount * attemptCount + allowanceNanos;
+    long allowanceNanos =
+        attempt.assignment.kind() == Assignment.Kind.ISOLATED ? PROCESS_START_NANOS : 0;
+    return attempt.hasStarted
+        && nowNanos - attempt.startedAtNanos
+            > timings.getStragglerThresholdNanos() * attemptCount * attemptCount + allowanceNanos;
   }
 
-  public String getPlanId() { return plan.planId(); }
+  public String getPlanId() {
+    return plan.planId();
+  }
 
-int getCursor() { return cursor; }
+  int getCursor() {
+    return cursor;
+  }
 
-  int getReplayCount() { return replayCount; }
+  int getReplayCount() {
+    return replayCount;
+  }
 
   ScheduleStatus getStatus(long nowNanos) {
-    return new ScheduleStatus(deliveriesByIndex.size(), Committer.formatIndexes(missingIndexes),
-        deliveriesByIndex.values().stream().flatMap(List::stream).filter(attempt -> isOverdue(attempt, 1, nowNanos))
-            .map(attempt -> new ScheduleStatus.Straggler(attempt.assignment.batchIndex(), attempt.worker.name, (nowNanos - attempt.startedAtNanos) / 1_000_000))
-            .sorted(Comparator.comparingLong(ScheduleStatus.Straggler::elapsedMillis).reversed()).limit(REPORTED_STRAGGLER_LIMIT).toList());
+    return new ScheduleStatus(
+        deliveriesByIndex.size(),
+        Committer.formatIndexes(missingIndexes),
+        deliveriesByIndex.values().stream()
+            .flatMap(List::stream)
+            .filter(attempt -> isOverdue(attempt, 1, nowNanos))
+            .map(
+                attempt ->
+                    new ScheduleStatus.Straggler(
+                        attempt.assignment.batchIndex(),
+                        attempt.worker.name,
+                        (nowNanos - attempt.startedAtNanos) / 1_000_000))
+            .sorted(Comparator.comparingLong(ScheduleStatus.Straggler::elapsedMillis).reversed())
+            .limit(REPORTED_STRAGGLER_LIMIT)
+            .toList());
   }
 }

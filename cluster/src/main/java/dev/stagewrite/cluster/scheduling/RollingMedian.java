@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import java.util.Arrays;
+
 /** The median of the most recent samples. */
 final class RollingMedian {
   private static final int WINDOW_SIZE = 63;
@@ -9,7 +10,9 @@ final class RollingMedian {
   private long sampleCount;
   private double median;
 
-  RollingMedian(double initialValue) { median = initialValue; }
+  RollingMedian(double initialValue) {
+    median = initialValue;
+  }
 
   void addSample(double value) {
     samples[(int) (sampleCount++ % WINDOW_SIZE)] = value;
@@ -20,5 +23,7 @@ final class RollingMedian {
     }
   }
 
-  double getMedian() { return median; }
+  double getMedian() {
+    return median;
+  }
 }

@@ -1,30 +1,37 @@
 package dev.stagewrite.cluster.scheduling;
 
-import dev.stagewrite.cluster.messages.Assignment;
-import java.util.function.Consumer;
-import dev.stagewrite.cluster.messages.CoordinatorMessage;
-import java.time.Duration;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.Fragment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import dev.stagewrite.cluster.messages.WorkerMessage;
-/** Tracks the workers and attempts of one coordinator term. Thread-safe; no method blocks, and no thread waits for a worker. */
+
+/**
+ * Tracks the workers and attempts of one coordinator term. Thread-safe; no method blocks, and no
+ * thread waits for a worker.
+ */
 public final class Scheduler implements MessageEndpoint<WorkerMessage, CoordinatorMessage> {
   /** How often the owner calls {@link #runTick}. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A pause of the coordinator counts as at most this much silence of its workers. */
   private static final long MAXIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final long epoch;
   private final LongSupplier nanoClock;
   private final EventCounters counters;
@@ -33,8 +40,12 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private long lastTickNanos;
   private boolean isStopped;
 
-  /** Creates a scheduler that passes to {@code zombieListener} the job of each injected zombie that has written. */
-  public Scheduler(long epoch, LongSupplier nanoClock, EventCounters counters, Consumer<JobKey> zombieListener) {
+  /**
+   * Creates a scheduler that passes to {@code zombieListener} the job of each injected zombie that
+   * has written.
+   */
+  public Scheduler(
+      long epoch, LongSupplier nanoClock, EventCounters counters, Consumer<JobKey> zombieListener) {
     this.epoch = epoch;
     this.nanoClock = nanoClock;
     this.counters = counters;
@@ -52,19 +63,25 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       @Override
       public void receiveMessage(WorkerMessage message) {
         synchronized (Scheduler.this) {
-          if (isStopped || message.epoch() != epoch) { return; }
+          if (isStopped || message.epoch() != epoch) {
+            return;
+          }
           if (message.registration() != null) {
             closeConnection();
             worker = registerWorker(message.registration(), sender);
           }
-          if (worker != null) { applyMessage(worker, message); }
+          if (worker != null) {
+            applyMessage(worker, message);
+          }
         }
       }
 
       @Override
       public void closeConnection() {
         synchronized (Scheduler.this) {
-          if (worker != null && !isStopped) { removeWorker(worker); }
+          if (worker != null && !isStopped) {
+            removeWorker(worker);
+          }
           worker = null;
         }
       }
@@ -73,19 +90,27 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
   /** Starts running a job, and adopts the attempts of it that workers already hold. */
   public synchronized void addJob(JobSchedule job) {
-    if (isStopped) { return; }
+    if (isStopped) {
+      return;
+    }
     dispatcher.jobs.add(job);
-    for (WorkerSession worker : dispatcher.workers) { adoptDeliveries(worker, job); }
+    for (WorkerSession worker : dispatcher.workers) {
+      adoptDeliveries(worker, job);
+    }
     dispatchAll();
   }
 
   /** Stops running a job, and cancels its attempts other than the injected ones. */
   public synchronized void removeJob(JobSchedule job) {
-    if (!dispatcher.jobs.remove(job)) { return; }
+    if (!dispatcher.jobs.remove(job)) {
+      return;
+    }
     long nowNanos = nanoClock.getAsLong();
     for (WorkerSession worker : dispatcher.workers) {
       for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
-        if (job.equals(delivery.job) && !delivery.assignment.survivesLosing()) { dispatcher.cancelDelivery(delivery, nowNanos); }
+        if (job.equals(delivery.job) && !delivery.assignment.survivesLosing()) {
+          dispatcher.cancelDelivery(delivery, nowNanos);
+        }
       }
       worker.sendDirectives(epoch, List.of(job.plan));
     }
@@ -93,7 +118,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /** Ends the collection of a record. After a {@code failure} the batch is delivered again. */
-  public synchronized void finishCollection(JobSchedule job, int batchIndex, @Nullable Failure failure) {
+  public synchronized void finishCollection(
+      JobSchedule job, int batchIndex, @Nullable Failure failure) {
     job.collectingCount--;
     if (failure != null) {
       job.markMissing(batchIndex);
@@ -109,7 +135,10 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     for (WorkerSession worker : dispatcher.workers) {
       worker.silenceNanos += elapsedNanos;
       if (worker.silenceNanos > SILENCE_TIMEOUT_NANOS && !worker.isUnresponsive) {
-        LOGGER.warn("worker={} is unresponsive; redelivering attemptCount={}", worker.name, worker.deliveries.size());
+        LOGGER.warn(
+            "worker={} is unresponsive; redelivering attemptCount={}",
+            worker.name,
+            worker.deliveries.size());
         abandonDeliveries(worker, FailureTracker.ISOLATION_SCORE - 1, 0);
         worker.isUnresponsive = true;
       }
@@ -125,16 +154,24 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /** Returns the bound of the indexes that were assigned so far. */
-  public synchronized int getDispatchLimit(JobSchedule job) { return job.getCursor(); }
+  public synchronized int getDispatchLimit(JobSchedule job) {
+    return job.getCursor();
+  }
 
   /** Returns the number of attempts beyond the first of each batch. */
-  public synchronized int getReplayCount(JobSchedule job) { return job.getReplayCount(); }
+  public synchronized int getReplayCount(JobSchedule job) {
+    return job.getReplayCount();
+  }
 
   /** Returns the missing batches and the stragglers of a job. */
-  public synchronized ScheduleStatus getJobStatus(JobSchedule job) { return job.getStatus(nanoClock.getAsLong()); }
+  public synchronized ScheduleStatus getJobStatus(JobSchedule job) {
+    return job.getStatus(nanoClock.getAsLong());
+  }
 
   /** Returns the registered workers. */
-  public synchronized List<WorkerStatus> getWorkers() { return dispatcher.workers.stream().map(WorkerSession::getStatus).toList(); }
+  public synchronized List<WorkerStatus> getWorkers() {
+    return dispatcher.workers.stream().map(WorkerSession::getStatus).toList();
+  }
 
   private void dispatchAll() {
     dispatcher.jobs.forEach(job -> job.failures.updateHealth(dispatcher.workers));
@@ -142,7 +179,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.sendDirectives();
   }
 
-  private WorkerSession registerWorker(WorkerMessage.Registration registration, Consumer<CoordinatorMessage> sender) {
+  private WorkerSession registerWorker(
+      WorkerMessage.Registration registration, Consumer<CoordinatorMessage> sender) {
     long nowNanos = nanoClock.getAsLong();
     WorkerSession worker = new WorkerSession(registration.name(), registration.slotCount(), sender);
     for (Assignment assignment : registration.uploading()) {
@@ -150,7 +188,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       delivery.hasStarted = true;
       worker.deliveries.put(assignment.id(), delivery);
     }
-    for (Assignment assignment : registration.pending()) { worker.addPending(new Delivery(assignment, worker, 2, nowNanos), nowNanos); }
+    for (Assignment assignment : registration.pending()) {
+      worker.addPending(new Delivery(assignment, worker, 2, nowNanos), nowNanos);
+    }
     dispatcher.workers.add(worker);
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
@@ -163,31 +203,46 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         delivery.job = job;
         delivery.isAdopted = true;
         job.load += worker.isPending(delivery) ? delivery.load : 0;
-        if (!worker.isUnresponsive) { job.addAttempt(delivery); }
+        if (!worker.isUnresponsive) {
+          job.addAttempt(delivery);
+        }
       }
     }
   }
 
   private void removeWorker(WorkerSession worker) {
     if (!worker.isDraining && !worker.isUnresponsive) {
-      if (!worker.deliveries.isEmpty()) { LOGGER.warn("worker={} disconnected; redelivering attemptCount={}", worker.name, worker.deliveries.size()); }
+      if (!worker.deliveries.isEmpty()) {
+        LOGGER.warn(
+            "worker={} disconnected; redelivering attemptCount={}",
+            worker.name,
+            worker.deliveries.size());
+      }
       abandonDeliveries(worker, FailureTracker.ISOLATION_SCORE, 1);
     }
     long nowNanos = nanoClock.getAsLong();
-    List.copyOf(worker.deliveries.values()).forEach(delivery -> dispatcher.removeDelivery(delivery, nowNanos));
+    List.copyOf(worker.deliveries.values())
+        .forEach(delivery -> dispatcher.removeDelivery(delivery, nowNanos));
     dispatcher.workers.remove(worker);
     dispatcher.jobs.forEach(job -> job.failures.forgetWorker(worker));
   }
 
-  /** Queues the batches of a lost worker, each with the suspicion that it caused the loss. A late report is still accepted. */
+  /**
+   * Queues the batches of a lost worker, each with the suspicion that it caused the loss. A late
+   * report is still accepted.
+   */
   private void abandonDeliveries(WorkerSession worker, int computingScore, int otherScore) {
     counters.incrementCount(EventCounters.Event.LOST_WORKERS);
     for (Delivery delivery : worker.deliveries.values()) {
       JobSchedule job = delivery.job;
       if (job != null && job.isMissing(delivery.assignment.batchIndex())) {
-        job.failures.addCrashScore(delivery.assignment.batchIndex(), worker.isComputing(delivery) ? computingScore : otherScore);
+        job.failures.addCrashScore(
+            delivery.assignment.batchIndex(),
+            worker.isComputing(delivery) ? computingScore : otherScore);
       }
-      if (job != null) { job.removeAttempt(delivery); }
+      if (job != null) {
+        job.removeAttempt(delivery);
+      }
     }
   }
 
@@ -195,28 +250,40 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     long nowNanos = nanoClock.getAsLong();
     worker.silenceNanos = 0;
     worker.isDraining = message.isDraining();
-    if (worker.isUnresponsive) { restoreDeliveries(worker, nowNanos); }
+    if (worker.isUnresponsive) {
+      restoreDeliveries(worker, nowNanos);
+    }
     for (WorkerMessage.Computed computed : message.computed()) {
       Delivery delivery = worker.deliveries.get(computed.assignmentId());
       if (delivery != null) {
         worker.releaseSlot(delivery, nowNanos);
-        if (delivery.job != null && !delivery.isAdopted) { worker.addSlowdown(delivery.job.timings.addComputed(computed, nowNanos - delivery.assignedAtNanos)); }
+        if (delivery.job != null && !delivery.isAdopted) {
+          worker.addSlowdown(
+              delivery.job.timings.addComputed(computed, nowNanos - delivery.assignedAtNanos));
+        }
       }
     }
     for (WorkerMessage.Report report : message.reports()) {
       Delivery delivery = worker.deliveries.get(report.assignmentId());
-      if (delivery != null) { applyReport(delivery, report, nowNanos); }
+      if (delivery != null) {
+        applyReport(delivery, report, nowNanos);
+      }
     }
     dispatcher.fillWorker(worker, nowNanos);
     dispatcher.sendDirectives();
   }
 
-  /** Counts again on the attempts of a worker that was silent, and cancels those that lost meanwhile. */
+  /**
+   * Counts again on the attempts of a worker that was silent, and cancels those that lost
+   * meanwhile.
+   */
   private void restoreDeliveries(WorkerSession worker, long nowNanos) {
     worker.isUnresponsive = false;
     for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
       JobSchedule job = delivery.job;
-      if (job != null && (job.isMissing(delivery.assignment.batchIndex()) || delivery.assignment.survivesLosing())) {
+      if (job != null
+          && (job.isMissing(delivery.assignment.batchIndex())
+              || delivery.assignment.survivesLosing())) {
         job.addAttempt(delivery);
       } else if (job != null) {
         dispatcher.cancelDelivery(delivery, nowNanos);
@@ -229,7 +296,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     int batchIndex = delivery.assignment.batchIndex();
     Failure failure = report.failure();
     if (delivery.assignment.kind() == Assignment.Kind.ZOMBIE) {
-      if (failure == null) { zombieListener.accept(delivery.assignment.plan().job()); }
+      if (failure == null) {
+        zombieListener.accept(delivery.assignment.plan().job());
+      }
     } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
       if (report.fragment() != null) {
         acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
@@ -243,7 +312,12 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.removeDelivery(delivery, nowNanos);
   }
 
-  private void acceptFragment(JobSchedule job, Delivery delivery, Fragment fragment, boolean wasAlreadyStaged, long nowNanos) {
+  private void acceptFragment(
+      JobSchedule job,
+      Delivery delivery,
+      Fragment fragment,
+      boolean wasAlreadyStaged,
+      long nowNanos) {
     int batchIndex = delivery.assignment.batchIndex();
     job.markStaged(batchIndex, wasAlreadyStaged);
     job.collectingCount++;
@@ -251,19 +325,37 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     delivery.worker.stagedBatchCount++;
     if (!wasAlreadyStaged) {
       job.failures.forgetWorker(delivery.worker);
-      if (!delivery.isAdopted) { job.timings.addAttemptDuration(nowNanos - delivery.startedAtNanos); }
+      if (!delivery.isAdopted) {
+        job.timings.addAttemptDuration(nowNanos - delivery.startedAtNanos);
+      }
     }
     for (Delivery other : job.getAttempts(batchIndex)) {
-      if (!other.equals(delivery) && !other.assignment.survivesLosing()) { dispatcher.cancelDelivery(other, nowNanos); }
+      if (!other.equals(delivery) && !other.assignment.survivesLosing()) {
+        dispatcher.cancelDelivery(other, nowNanos);
+      }
     }
   }
 
   private void countFailure(JobSchedule job, int batchIndex, Failure failure, String source) {
     counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
-    LOGGER.warn("job={} batch={} failed on {}: {}", job.plan.job().jobId(), batchIndex, source, failure.toSingleLine());
+    LOGGER.warn(
+        "job={} batch={} failed on {}: {}",
+        job.plan.job().jobId(),
+        batchIndex,
+        source,
+        failure.toSingleLine());
     if (failure.code() != ErrorCode.STORE_UNAVAILABLE && job.failures.addBatchFailure(batchIndex)) {
-      job.listener.failJob(new Failure(failure.code(), String.format(Locale.ROOT, "Job '%s' stopped after %d failures of batch %d, the last on %s: %s",
-          job.plan.job().jobId(), FailureTracker.FAILURE_LIMIT, batchIndex, source, failure.message())));
+      job.listener.failJob(
+          new Failure(
+              failure.code(),
+              String.format(
+                  Locale.ROOT,
+                  "Job '%s' stopped after %d failures of batch %d, the last on %s: %s",
+                  job.plan.job().jobId(),
+                  FailureTracker.FAILURE_LIMIT,
+                  batchIndex,
+                  source,
+                  failure.message())));
     }
   }
 }

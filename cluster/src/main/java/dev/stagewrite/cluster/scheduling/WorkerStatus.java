@@ -6,4 +6,10 @@ package dev.stagewrite.cluster.scheduling;
  * @param state active, slow, draining or unresponsive
  * @param attemptCount the attempts that it holds, in any phase
  */
-public record WorkerStatus(String name, String state, int slotCount, int attemptCount, long stagedBatchCount, long failureCount) {}
+public record WorkerStatus(
+    String name,
+    String state,
+    int slotCount,
+    int attemptCount,
+    long stagedBatchCount,
+    long failureCount) {}

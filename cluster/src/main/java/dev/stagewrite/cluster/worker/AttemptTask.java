@@ -1,18 +1,22 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.cluster.messages.Assignment;
-import dev.stagewrite.query.execution.Batch;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
-import org.jspecify.annotations.Nullable;
+import dev.stagewrite.query.execution.Batch;
+import java.time.Duration;
 import java.util.Optional;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.cluster.messages.WorkerMessage;
-/** Runs one assignment on one thread: fetch, compute and stage. Only computing takes a slot, so the attempts of a slot overlap. */
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one assignment on one thread: fetch, compute and stage. Only computing takes a slot, so the
+ * attempts of a slot overlap.
+ */
 final class AttemptTask {
   private static final Duration ZOMBIE_POLL_INTERVAL = Duration.ofMillis(200);
   private final Assignment assignment;
@@ -25,43 +29,70 @@ final class AttemptTask {
   private @Nullable Thread waitingThread;
 
   /** A wait that an interrupt ends. */
-  private interface Wait { void await() throws InterruptedException; }
+  private interface Wait {
+    void await() throws InterruptedException;
+  }
 
-  AttemptTask(Assignment assignment, WorkerResources resources, Consumer<WorkerMessage.Computed> computedListener) {
+  AttemptTask(
+      Assignment assignment,
+      WorkerResources resources,
+      Consumer<WorkerMessage.Computed> computedListener) {
     this.assignment = assignment;
     this.resources = resources;
     this.computedListener = computedListener;
   }
 
-  Assignment getAssignment() { return assignment; }
+  Assignment getAssignment() {
+    return assignment;
+  }
 
-  synchronized boolean hasTakenSlot() { return hasTakenSlot; }
+  synchronized boolean hasTakenSlot() {
+    return hasTakenSlot;
+  }
 
-  synchronized boolean hasReleasedSlot() { return hasReleasedSlot; }
+  synchronized boolean hasReleasedSlot() {
+    return hasReleasedSlot;
+  }
 
-  /** Makes the attempt fail soon. A store request is never interrupted, because other attempts may share it. */
+  /**
+   * Makes the attempt fail soon. A store request is never interrupted, because other attempts may
+   * share it.
+   */
   void cancelAttempt() {
     Runnable action;
     synchronized (this) {
       isCancelled = true;
-      if (waitingThread != null) { waitingThread.interrupt(); }
+      if (waitingThread != null) {
+        waitingThread.interrupt();
+      }
       action = cancelAction;
     }
-    if (action != null) { action.run(); }
+    if (action != null) {
+      action.run();
+    }
   }
 
-  /** Runs the attempt, and passes its report to {@code listener} before it deletes its local files. */
+  /**
+   * Runs the attempt, and passes its report to {@code listener} before it deletes its local files.
+   */
   void runAttempt(Consumer<WorkerMessage.Report> listener) {
     try (RunnerCache.Entry entry = resources.runners().acquireEntry(assignment.plan())) {
       Job job = entry.loadJob();
-      Optional<Fragment> staged = assignment.mayBeStaged() ? job.findFragment(assignment.batchIndex(), null) : Optional.empty();
+      Optional<Fragment> staged =
+          assignment.mayBeStaged()
+              ? job.findFragment(assignment.batchIndex(), null)
+              : Optional.empty();
       if (staged.isPresent()) {
         listener.accept(new WorkerMessage.Report(assignment.id(), staged.get(), null, true));
         return;
       }
       try (Batch batch = entry.loadRunner().createBatch(assignment.batchIndex())) {
-        staged = assignment.kind() == Assignment.Kind.ISOLATED ? runIsolated(job, batch) : runBatch(job, batch);
-        listener.accept(new WorkerMessage.Report(assignment.id(), staged.orElse(null), null, false));
+        staged =
+            assignment.kind() == Assignment.Kind.ISOLATED
+                ? runIsolated(job, batch)
+                : runBatch(job, batch);
+        listener.accept(
+            new WorkerMessage.Report(assignment.id(), staged.orElse(null), null, false));
       }
     } catch (RuntimeException | Error e) {
       listener.accept(new WorkerMessage.Report(assignment.id(), null, Failure.of(e), false));
@@ -73,10 +104,16 @@ final class AttemptTask {
     batch.fetchInput();
     int uploadShare = computeResult(batch);
     try {
-      while (assignment.kind() == Assignment.Kind.ZOMBIE && !job.getStateMachine().readState().state().hasEnded()) {
+      while (assignment.kind() == Assignment.Kind.ZOMBIE
+          && !job.getStateMachine().readState().state().hasEnded()) {
         awaitCancellably(() -> Thread.sleep(ZOMBIE_POLL_INTERVAL.toMillis()));
       }
-      return batch.stageResult(() -> { if (assignment.delayMillis() > 0) { awaitCancellably(() -> Thread.sleep(assignment.delayMillis())); } });
+      return batch.stageResult(
+          () -> {
+            if (assignment.delayMillis() > 0) {
+              awaitCancellably(() -> Thread.sleep(assignment.delayMillis()));
+            }
+          });
     } finally {
       resources.uploadMegabytes().release(uploadShare);
     }
@@ -93,19 +130,31 @@ final class AttemptTask {
       batch.computeResult();
       computeNanos = System.nanoTime() - startNanos;
       // A zombie waits for the end of its job, which must not wait for the zombie's permits.
-      uploadShare = assignment.kind() == Assignment.Kind.ZOMBIE ? 0 : resources.getUploadShare(batch.getOutputSizeBytes());
+      uploadShare =
+          assignment.kind() == Assignment.Kind.ZOMBIE
+              ? 0
+              : resources.getUploadShare(batch.getOutputSizeBytes());
       awaitCancellably(() -> resources.uploadMegabytes().acquire(uploadShare));
     } finally {
       resources.slots().release();
     }
-    synchronized (this) { hasReleasedSlot = true; }
-    computedListener.accept(new WorkerMessage.Computed(assignment.id(), batch.getInputSizeBytes(), computeNanos, System.nanoTime() - fetchedAtNanos - computeNanos));
+    synchronized (this) {
+      hasReleasedSlot = true;
+    }
+    computedListener.accept(
+        new WorkerMessage.Computed(
+            assignment.id(),
+            batch.getInputSizeBytes(),
+            computeNanos,
+            System.nanoTime() - fetchedAtNanos - computeNanos));
     return uploadShare;
   }
 
   private Optional<Fragment> runIsolated(Job job, Batch batch) {
     acquireSlot();
-    try (IsolatedBatch process = new IsolatedBatch(assignment, resources.scratchDirectory(), resources.settings().slotMemoryBytes())) {
+    try (IsolatedBatch process =
+        new IsolatedBatch(
+            assignment, resources.scratchDirectory(), resources.settings().slotMemoryBytes())) {
       setCancelAction(process::killProcess);
       process.awaitSuccess(batch.describeInput());
       return job.findFragment(assignment.batchIndex(), null);
@@ -116,7 +165,9 @@ final class AttemptTask {
 
   private void acquireSlot() {
     awaitCancellably(resources.slots()::acquire);
-    synchronized (this) { hasTakenSlot = true; }
+    synchronized (this) {
+      hasTakenSlot = true;
+    }
   }
 
   private synchronized void setCancelAction(Runnable action) {
@@ -132,7 +183,8 @@ final class AttemptTask {
     try {
       wait.await();
     } catch (InterruptedException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, assignment.describeBatch() + " was cancelled", e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE, assignment.describeBatch() + " was cancelled", e);
     } finally {
       synchronized (this) {
         waitingThread = null;
@@ -142,6 +194,9 @@ final class AttemptTask {
   }
 
   private synchronized void checkNotCancelled() {
-    if (isCancelled) { throw StagewriteException.of(ErrorCode.FAILURE, "%s was cancelled", assignment.describeBatch()); }
+    if (isCancelled) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE, "%s was cancelled", assignment.describeBatch());
+    }
   }
 }

@@ -1,21 +1,26 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.cluster.messages.Assignment;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.ErrorCode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.cluster.api.Failure;
-import java.nio.file.Files;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.stagewrite.core.Json;
 import java.io.OutputStream;
-import dev.stagewrite.core.Parallelism;
-import java.nio.file.Path;
-import dev.stagewrite.core.StagewriteException;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.UncheckedIOException;
-/** Runs one batch in a child process, so that a crash ends neither the worker nor its other attempts. */
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Runs one batch in a child process, so that a crash ends neither the worker nor its other
+ * attempts.
+ */
 final class IsolatedBatch implements AutoCloseable {
   private static final String FAILURE_FILE_NAME = "failure.json";
   private static final String LOG_FILE_NAME = "output.log";
@@ -29,33 +34,59 @@ final class IsolatedBatch implements AutoCloseable {
     this.assignment = assignment;
     try {
       directory = Files.createTempDirectory(scratchDirectory, "isolated-");
-      ProcessBuilder builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-          "-Xmx" + Runtime.getRuntime().maxMemory(), "-XX:+UseSerialGC", "-XX:-CreateCoredumpOnCrash", "-XX:ErrorFile=" + directory.resolve("crash.log"), "-Djava.io.tmpdir=" + directory,
-          IsolatedBatch.class.getName(), directory.toString(), String.valueOf(memoryBytes));
+      ProcessBuilder builder =
+          new ProcessBuilder(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "-Xmx" + Runtime.getRuntime().maxMemory(),
+              "-XX:+UseSerialGC",
+              "-XX:-CreateCoredumpOnCrash",
+              "-XX:ErrorFile=" + directory.resolve("crash.log"),
+              "-Djava.io.tmpdir=" + directory,
+              IsolatedBatch.class.getName(),
+              directory.toString(),
+              String.valueOf(memoryBytes));
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
       Files.write(directory.resolve("assignment.json"), Json.encodeValue(assignment));
-      process = builder.redirectErrorStream(true).redirectOutput(directory.resolve(LOG_FILE_NAME).toFile()).start();
+      process =
+          builder
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve(LOG_FILE_NAME).toFile())
+              .start();
     } catch (IOException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, "Cannot start a process for batch " + assignment.batchIndex() + ": " + e, e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Cannot start a process for batch " + assignment.batchIndex() + ": " + e,
+          e);
     }
   }
 
   /** Waits for the process, and throws its failure or describes its crash. */
   void awaitSuccess(String inputDescription) {
     int exitCode = process.onExit().join().exitValue();
-    if (exitCode == 0) { return; }
+    if (exitCode == 0) {
+      return;
+    }
     try (InputStream output = Files.newInputStream(directory.resolve(LOG_FILE_NAME))) {
       if (Files.exists(directory.resolve(FAILURE_FILE_NAME))) {
-        throw Json.decodeValue(Files.readAllBytes(directory.resolve(FAILURE_FILE_NAME)), Failure.class).toException();
+        throw Json.decodeValue(
+                Files.readAllBytes(directory.resolve(FAILURE_FILE_NAME)), Failure.class)
+            .toException();
       }
-      throw StagewriteException.of(ErrorCode.FAILURE, "Batch %d (%s) crashed its process with exitCode=%d; 137 usually means that it ran out of memory. Output: %s",
-          assignment.batchIndex(), inputDescription, exitCode, new String(output.readNBytes(REPORTED_OUTPUT_BYTES), UTF_8).strip());
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Batch %d (%s) crashed its process with exitCode=%d; 137 usually means that it ran out of memory. Output: %s",
+          assignment.batchIndex(),
+          inputDescription,
+          exitCode,
+          new String(output.readNBytes(REPORTED_OUTPUT_BYTES), UTF_8).strip());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  void killProcess() { process.destroyForcibly(); }
+  void killProcess() {
+    process.destroyForcibly();
+  }
 
   @Override
   public void close() {
@@ -63,17 +94,26 @@ final class IsolatedBatch implements AutoCloseable {
     Engine.deleteRecursively(directory);
   }
 
-  /** The entry point of the child process. Its arguments are its directory and the memory limit of its engine. */
+  /**
+   * The entry point of the child process. Its arguments are its directory and the memory limit of
+   * its engine.
+   */
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
-    Parallelism.createThreadFactory("stagewrite-parent-watcher").newThread(IsolatedBatch::exitWithParent).start();
+    Parallelism.createThreadFactory("stagewrite-parent-watcher")
+        .newThread(IsolatedBatch::exitWithParent)
+        .start();
     Path scoreFile = Path.of("/proc/self/oom_score_adj");
     if (Files.isWritable(scoreFile)) {
       // When memory runs out, Linux then kills this process and not the worker.
       Files.writeString(scoreFile, "1000");
     }
-    Assignment assignment = Json.decodeValue(Files.readAllBytes(directory.resolve("assignment.json")), Assignment.class);
-    RunnerCache runners = new RunnerCache(Environment.fromVariables(System.getenv()), directory, Long.parseLong(arguments[1]));
+    Assignment assignment =
+        Json.decodeValue(
+            Files.readAllBytes(directory.resolve("assignment.json")), Assignment.class);
+    RunnerCache runners =
+        new RunnerCache(
+            Environment.fromVariables(System.getenv()), directory, Long.parseLong(arguments[1]));
     try (RunnerCache.Entry entry = runners.acquireEntry(assignment.plan())) {
       entry.loadRunner().runBatch(assignment.batchIndex(), () -> {});
     } catch (RuntimeException | Error e) {

@@ -1,28 +1,33 @@
 package dev.stagewrite.cluster.worker;
 
-import java.util.ArrayList;
-import dev.stagewrite.query.execution.BatchRunner;
-import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.execution.BatchRunner;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.stagewrite.cluster.messages.PlanKey;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.table.Table;
 import java.util.concurrent.TimeUnit;
-/** The loaded plans and the engines of the jobs that a worker runs. Those of ended and idle jobs are released. Thread-safe. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loaded plans and the engines of the jobs that a worker runs. Those of ended and idle jobs are
+ * released. Thread-safe.
+ */
 final class RunnerCache {
   private static final int IDLE_ENTRY_LIMIT = 8;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private final Environment environment;
   private final Path scratchDirectory;
   private final long slotMemoryBytes;
+
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -41,14 +46,22 @@ final class RunnerCache {
     private long lastUseNanos;
     private boolean hasEnded;
 
-    private Entry(PlanKey plan) { this.plan = plan; }
+    private Entry(PlanKey plan) {
+      this.plan = plan;
+    }
 
     synchronized Job loadJob() {
       if (job == null) {
         Table table = Table.at(environment, plan.job().table());
         JobState state = new JobStateMachine(table, plan.job().jobId()).readState().state();
         if (!state.planId().equals(plan.planId())) {
-          throw StagewriteException.of(ErrorCode.FAILURE, "Job '%s' of table %s has planId=%s; expected %s", plan.job().jobId(), plan.job().table(), state.planId(), plan.planId());
+          throw StagewriteException.of(
+              ErrorCode.FAILURE,
+              "Job '%s' of table %s has planId=%s; expected %s",
+              plan.job().jobId(),
+              plan.job().table(),
+              state.planId(),
+              plan.planId());
         }
         job = Job.load(table, plan.job().jobId(), state);
       }
@@ -56,15 +69,24 @@ final class RunnerCache {
     }
 
     synchronized BatchRunner loadRunner() {
-      if (runner == null) { runner = new BatchRunner(loadJob(), scratchDirectory, slotMemoryBytes); }
+      if (runner == null) {
+        runner = new BatchRunner(loadJob(), scratchDirectory, slotMemoryBytes);
+      }
       return runner;
     }
 
-    private synchronized void closeRunner() { if (runner != null) { runner.close(); } }
+    private synchronized void closeRunner() {
+      if (runner != null) {
+        runner.close();
+      }
+    }
 
     @Override
     public void close() {
-      synchronized (RunnerCache.this) { useCount--; lastUseNanos = System.nanoTime(); }
+      synchronized (RunnerCache.this) {
+        useCount--;
+        lastUseNanos = System.nanoTime();
+      }
     }
   }
 
@@ -77,18 +99,29 @@ final class RunnerCache {
 
   synchronized void markEnded(PlanKey plan) {
     Entry entry = entries.get(plan);
-    if (entry != null) { entry.hasEnded = true; }
+    if (entry != null) {
+      entry.hasEnded = true;
+    }
   }
 
-  synchronized int countEntries() { return entries.size(); }
+  synchronized int countEntries() {
+    return entries.size();
+  }
 
-  /** Closes the unused runners that are ended, old or in excess; all unused ones if {@code isStopping}. */
+  /**
+   * Closes the unused runners that are ended, old or in excess; all unused ones if {@code
+   * isStopping}.
+   */
   void releaseIdleRunners(boolean isStopping) {
     List<Entry> released = new ArrayList<>();
     synchronized (this) {
-      List<Entry> idleEntries = entries.values().stream().filter(entry -> entry.useCount == 0).toList();
+      List<Entry> idleEntries =
+          entries.values().stream().filter(entry -> entry.useCount == 0).toList();
       for (Entry entry : idleEntries) {
-        if (isStopping || entry.hasEnded || idleEntries.size() - released.size() > IDLE_ENTRY_LIMIT || System.nanoTime() - entry.lastUseNanos > IDLE_TIMEOUT_NANOS) {
+        if (isStopping
+            || entry.hasEnded
+            || idleEntries.size() - released.size() > IDLE_ENTRY_LIMIT
+            || System.nanoTime() - entry.lastUseNanos > IDLE_TIMEOUT_NANOS) {
           entries.remove(entry.plan);
           released.add(entry);
         }

@@ -1,45 +1,56 @@
 package dev.stagewrite.cluster.worker;
 
-import java.util.ArrayList;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.Assignment;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
-import java.time.Duration;
+import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.table.Environment;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stagewrite.core.Parallelism;
-import java.util.concurrent.ScheduledExecutorService;
-import dev.stagewrite.core.Sleeper;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
-import java.util.concurrent.TimeUnit;
-import dev.stagewrite.cluster.messages.WorkerMessage;
+
 /**
- * Runs the batches that the active coordinator assigns. It is connected to every coordinator, follows the one with the highest epoch, and keeps running its attempts while there is none. Thread-safe.
+ * Runs the batches that the active coordinator assigns. It is connected to every coordinator,
+ * follows the one with the highest epoch, and keeps running its attempts while there is none.
+ * Thread-safe.
  */
-public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerMessage>, AutoCloseable {
+public final class Worker
+    implements MessageEndpoint<CoordinatorMessage, WorkerMessage>, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private final ScratchDirectory scratch;
   private final WorkerResources resources;
-  private final ExecutorService attemptThreads = Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
-  private final ScheduledExecutorService senderThread = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-sender"));
-  private final ScheduledExecutorService releaserThread = Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("stagewrite-releaser"));
+  private final ExecutorService attemptThreads =
+      Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
+  private final ScheduledExecutorService senderThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-sender"));
+  private final ScheduledExecutorService releaserThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-releaser"));
   private final Object sendLock = new Object();
   private final List<Link> links = new ArrayList<>();
+
   /** The attempts that have neither ended nor been cancelled, oldest first. */
   private final Map<Long, AttemptTask> tasks = new LinkedHashMap<>();
+
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private @Nullable Link activeLink;
@@ -57,27 +68,44 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
    * @param epoch the epoch of the active coordinator; 0 without one
    * @param loadedJobCount the jobs for which it holds a plan and engines
    */
-  public record Status(String name, int coordinatorCount, long epoch, boolean isDraining, int slotCount, int busySlotCount, int attemptCount, int loadedJobCount, long stagedAttemptCount, long failedAttemptCount) {}
+  public record Status(
+      String name,
+      int coordinatorCount,
+      long epoch,
+      boolean isDraining,
+      int slotCount,
+      int busySlotCount,
+      int attemptCount,
+      int loadedJobCount,
+      long stagedAttemptCount,
+      long failedAttemptCount) {}
 
   /** Creates a worker without connections. */
   public Worker(Environment environment, WorkerSettings settings) {
     scratch = new ScratchDirectory(settings.scratchRoot());
     resources = WorkerResources.of(environment, settings, scratch.getPath());
     ThreadPools.scheduleRepeatedly(senderThread, HEARTBEAT_INTERVAL, this::sendMessage);
-    ThreadPools.scheduleRepeatedly(releaserThread, HEARTBEAT_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
+    ThreadPools.scheduleRepeatedly(
+        releaserThread, HEARTBEAT_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
   }
 
   @Override
-  public synchronized Receiver<CoordinatorMessage> acceptConnection(Consumer<WorkerMessage> sender) {
+  public synchronized Receiver<CoordinatorMessage> acceptConnection(
+      Consumer<WorkerMessage> sender) {
     Link link = new Link(sender);
     links.add(link);
     return link;
   }
 
-  /** Connects to a coordinator of this process that is active in {@code epoch}, and returns once registered. */
-  public void connectInProcess(MessageEndpoint<WorkerMessage, CoordinatorMessage> coordinator, long epoch) {
+  /**
+   * Connects to a coordinator of this process that is active in {@code epoch}, and returns once
+   * registered.
+   */
+  public void connectInProcess(
+      MessageEndpoint<WorkerMessage, CoordinatorMessage> coordinator, long epoch) {
     CompletableFuture<Receiver<WorkerMessage>> coordinatorSide = new CompletableFuture<>();
-    Receiver<CoordinatorMessage> workerSide = acceptConnection(message -> coordinatorSide.join().receiveMessage(message));
+    Receiver<CoordinatorMessage> workerSide =
+        acceptConnection(message -> coordinatorSide.join().receiveMessage(message));
     coordinatorSide.complete(coordinator.acceptConnection(workerSide::receiveMessage));
     workerSide.receiveMessage(CoordinatorMessage.ofHeartbeat(epoch));
     sendMessage();
@@ -86,23 +114,39 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
   /** Returns the current state. */
   public synchronized Status getStatus() {
     int slotCount = resources.settings().slotCount();
-    return new Status(resources.settings().name(), links.size(), activeEpoch, isDraining, slotCount, slotCount - resources.slots().availablePermits(), tasks.size(), resources.runners().countEntries(), stagedAttemptCount, failedAttemptCount);
+    return new Status(
+        resources.settings().name(),
+        links.size(),
+        activeEpoch,
+        isDraining,
+        slotCount,
+        slotCount - resources.slots().availablePermits(),
+        tasks.size(),
+        resources.runners().countEntries(),
+        stagedAttemptCount,
+        failedAttemptCount);
   }
 
-  /** Gives back the batches that have not started, and waits until the others are staged and reported or {@code timeout} has passed. */
+  /**
+   * Gives back the batches that have not started, and waits until the others are staged and
+   * reported or {@code timeout} has passed.
+   */
   public void drainAttempts(Duration timeout) {
     synchronized (this) {
       isDraining = true;
       for (AttemptTask task : List.copyOf(tasks.values())) {
         if (!task.hasTakenSlot() || task.getAssignment().kind() == Assignment.Kind.ZOMBIE) {
           cancelTask(task.getAssignment().id());
-          unsentReports.put(task.getAssignment(), WorkerMessage.Report.ofReturned(task.getAssignment().id()));
+          unsentReports.put(
+              task.getAssignment(), WorkerMessage.Report.ofReturned(task.getAssignment().id()));
         }
       }
     }
     sendMessage();
     long startNanos = System.nanoTime();
-    while (getStatus().attemptCount() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) { Sleeper.SYSTEM.sleep(DRAIN_POLL_INTERVAL); }
+    while (getStatus().attemptCount() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Sleeper.SYSTEM.sleep(DRAIN_POLL_INTERVAL);
+    }
     sendMessage();
   }
 
@@ -139,9 +183,16 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
   }
 
   private synchronized void selectActiveLink() {
-    Link selected = activeLink != null && links.contains(activeLink) && activeLink.epoch != CoordinatorMessage.STANDBY_EPOCH ? activeLink : null;
+    Link selected =
+        activeLink != null
+                && links.contains(activeLink)
+                && activeLink.epoch != CoordinatorMessage.STANDBY_EPOCH
+            ? activeLink
+            : null;
     for (Link link : links) {
-      if (link.epoch > (selected == null ? CoordinatorMessage.STANDBY_EPOCH : selected.epoch)) { selected = link; }
+      if (link.epoch > (selected == null ? CoordinatorMessage.STANDBY_EPOCH : selected.epoch)) {
+        selected = link;
+      }
     }
     long selectedEpoch = selected == null ? CoordinatorMessage.STANDBY_EPOCH : selected.epoch;
     if (!Objects.equals(selected, activeLink) || selectedEpoch != activeEpoch) {
@@ -165,7 +216,9 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
 
   private synchronized void cancelTask(long assignmentId) {
     AttemptTask task = tasks.remove(assignmentId);
-    if (task != null) { attemptThreads.execute(task::cancelAttempt); }
+    if (task != null) {
+      attemptThreads.execute(task::cancelAttempt);
+    }
   }
 
   private synchronized void addComputed(WorkerMessage.Computed computed) {
@@ -174,7 +227,9 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
   }
 
   private synchronized void addReport(Assignment assignment, WorkerMessage.Report report) {
-    if (tasks.remove(assignment.id()) == null) { return; }
+    if (tasks.remove(assignment.id()) == null) {
+      return;
+    }
     if (report.failure() == null) {
       stagedAttemptCount++;
     } else {
@@ -200,8 +255,16 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
       synchronized (this) {
         isSendScheduled = false;
         link = activeLink;
-        if (link == null) { return; }
-        message = new WorkerMessage(activeEpoch, needsRegistration ? createRegistration() : null, List.copyOf(unsentComputed), List.copyOf(unsentReports.values()), isDraining);
+        if (link == null) {
+          return;
+        }
+        message =
+            new WorkerMessage(
+                activeEpoch,
+                needsRegistration ? createRegistration() : null,
+                List.copyOf(unsentComputed),
+                List.copyOf(unsentReports.values()),
+                isDraining);
         needsRegistration = false;
         unsentComputed.clear();
         unsentReports.clear();
@@ -213,8 +276,11 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
   private WorkerMessage.Registration createRegistration() {
     List<Assignment> pending = new ArrayList<>();
     List<Assignment> uploading = new ArrayList<>(unsentReports.keySet());
-    tasks.values().forEach(task -> (task.hasReleasedSlot() ? uploading : pending).add(task.getAssignment()));
-    return new WorkerMessage.Registration(resources.settings().name(), resources.settings().slotCount(), pending, uploading);
+    tasks
+        .values()
+        .forEach(task -> (task.hasReleasedSlot() ? uploading : pending).add(task.getAssignment()));
+    return new WorkerMessage.Registration(
+        resources.settings().name(), resources.settings().slotCount(), pending, uploading);
   }
 
   /** The connection to one coordinator. */
@@ -222,10 +288,14 @@ public final class Worker implements MessageEndpoint<CoordinatorMessage, WorkerM
     private final Consumer<WorkerMessage> sender;
     private long epoch = CoordinatorMessage.STANDBY_EPOCH;
 
-    Link(Consumer<WorkerMessage> sender) { this.sender = sender; }
+    Link(Consumer<WorkerMessage> sender) {
+      this.sender = sender;
+    }
 
     @Override
-    public void receiveMessage(CoordinatorMessage message) { applyMessage(this, message); }
+    public void receiveMessage(CoordinatorMessage message) {
+      applyMessage(this, message);
+    }
 
     @Override
     public void closeConnection() {

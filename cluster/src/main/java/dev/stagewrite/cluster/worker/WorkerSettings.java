@@ -1,16 +1,18 @@
 package dev.stagewrite.cluster.worker;
 
-import java.nio.file.Path;
+import com.sun.management.OperatingSystemMXBean;
 import dev.stagewrite.core.StagewriteException;
 import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
+import java.nio.file.Path;
+
 /**
  * The resources of a worker.
  *
  * @param name what logs and the status page call the worker
  * @param slotCount the number of batches that compute at one time
  * @param scratchRoot the parent of the worker's scratch directory
- * @param slotMemoryBytes the memory of one slot's engine, beyond which it spills to the scratch directory
+ * @param slotMemoryBytes the memory of one slot's engine, beyond which it spills to the scratch
+ *     directory
  */
 public record WorkerSettings(String name, int slotCount, Path scratchRoot, long slotMemoryBytes) {
   private static final int MAXIMUM_SLOT_COUNT = 4096;
@@ -18,13 +20,24 @@ public record WorkerSettings(String name, int slotCount, Path scratchRoot, long 
 
   /** Refuses values that are out of range. */
   public WorkerSettings {
-    if (slotCount < 1 || slotCount > MAXIMUM_SLOT_COUNT) { throw StagewriteException.ofInvalidInput("slotCount=%d must be between 1 and %d", slotCount, MAXIMUM_SLOT_COUNT); }
-    if (slotMemoryBytes < MINIMUM_SLOT_MEMORY_BYTES) { throw StagewriteException.ofInvalidInput("slotMemoryBytes=%d must be at least %d", slotMemoryBytes, MINIMUM_SLOT_MEMORY_BYTES); }
+    if (slotCount < 1 || slotCount > MAXIMUM_SLOT_COUNT) {
+      throw StagewriteException.ofInvalidInput(
+          "slotCount=%d must be between 1 and %d", slotCount, MAXIMUM_SLOT_COUNT);
+    }
+    if (slotMemoryBytes < MINIMUM_SLOT_MEMORY_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "slotMemoryBytes=%d must be at least %d", slotMemoryBytes, MINIMUM_SLOT_MEMORY_BYTES);
+    }
   }
 
   /** Returns settings whose slots share half of the machine's or the container's memory. */
   public static WorkerSettings of(String name, int slotCount, Path scratchRoot) {
-    long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-    return new WorkerSettings(name, slotCount, scratchRoot, Math.max(MINIMUM_SLOT_MEMORY_BYTES, memoryBytes / 2 / Math.max(1, slotCount)));
+    long memoryBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    return new WorkerSettings(
+        name,
+        slotCount,
+        scratchRoot,
+        Math.max(MINIMUM_SLOT_MEMORY_BYTES, memoryBytes / 2 / Math.max(1, slotCount)));
   }
 }

@@ -1,31 +1,34 @@
 package dev.stagewrite.cluster.scheduling;
 
-import java.util.ArrayList;
-import dev.stagewrite.cluster.messages.Assignment;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.BitSet;
-import dev.stagewrite.core.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.core.job.Fragment;
-import java.util.HashMap;
 import dev.stagewrite.cluster.api.InjectedFaults;
-import java.util.stream.IntStream;
 import dev.stagewrite.cluster.api.JobKey;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
+import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.PlanKey;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import dev.stagewrite.cluster.messages.WorkerMessage;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.storage.Location;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Drives the scheduler with scripted workers and a manual clock. */
 class SchedulerTest {
   private static final long EPOCH = 7;
   private final AtomicLong clock = new AtomicLong();
-  private final Scheduler scheduler = new Scheduler(EPOCH, clock::get, new EventCounters(), key -> {});
+  private final Scheduler scheduler =
+      new Scheduler(EPOCH, clock::get, new EventCounters(), key -> {});
   private final List<Integer> collectedIndexes = new ArrayList<>();
   private final List<Failure> jobFailures = new ArrayList<>();
   private final List<FakeWorker> workers = new ArrayList<>();
@@ -37,49 +40,95 @@ class SchedulerTest {
 
     FakeWorker(int slotCount, Assignment... adopted) {
       held.addAll(List.of(adopted));
-      connection = scheduler.acceptConnection(message -> {
-        held.addAll(message.assignments());
-        held.removeIf(assignment -> message.cancelledIds().contains(assignment.id()));
-      });
-      connection.receiveMessage(new WorkerMessage(EPOCH, new WorkerMessage.Registration("worker-" + workers.size(), slotCount, List.of(adopted), List.of()), List.of(), List.of(), false));
+      connection =
+          scheduler.acceptConnection(
+              message -> {
+                held.addAll(message.assignments());
+                held.removeIf(assignment -> message.cancelledIds().contains(assignment.id()));
+              });
+      connection.receiveMessage(
+          new WorkerMessage(
+              EPOCH,
+              new WorkerMessage.Registration(
+                  "worker-" + workers.size(), slotCount, List.of(adopted), List.of()),
+              List.of(),
+              List.of(),
+              false));
       workers.add(this);
     }
 
     Assignment stageOldest(long computeMillis) {
       Assignment assignment = held.remove(0);
-      sendEvents(List.of(new WorkerMessage.Computed(assignment.id(), 160_000_000, computeMillis * 1_000_000, 0)),
-          List.of(new WorkerMessage.Report(assignment.id(), new Fragment(assignment.batchIndex(), null, "attempt", List.of(), null), null, false)));
+      sendEvents(
+          List.of(
+              new WorkerMessage.Computed(
+                  assignment.id(), 160_000_000, computeMillis * 1_000_000, 0)),
+          List.of(
+              new WorkerMessage.Report(
+                  assignment.id(),
+                  new Fragment(assignment.batchIndex(), null, "attempt", List.of(), null),
+                  null,
+                  false)));
       return assignment;
     }
 
     void failOldest(ErrorCode code) {
-      sendEvents(List.of(), List.of(new WorkerMessage.Report(held.remove(0).id(), null, new Failure(code, "the cause"), false)));
+      sendEvents(
+          List.of(),
+          List.of(
+              new WorkerMessage.Report(
+                  held.remove(0).id(), null, new Failure(code, "the cause"), false)));
     }
 
-    void sendEvents(List<WorkerMessage.Computed> computed, List<WorkerMessage.Report> reports) { connection.receiveMessage(new WorkerMessage(EPOCH, null, computed, reports, false)); }
+    void sendEvents(List<WorkerMessage.Computed> computed, List<WorkerMessage.Report> reports) {
+      connection.receiveMessage(new WorkerMessage(EPOCH, null, computed, reports, false));
+    }
 
-    List<Integer> getIndexes() { return held.stream().map(Assignment::batchIndex).toList(); }
+    List<Integer> getIndexes() {
+      return held.stream().map(Assignment::batchIndex).toList();
+    }
   }
 
-  private static PlanKey createPlanKey(String jobId) { return new PlanKey(new JobKey(Location.parse("s3://warehouse/table"), jobId), "plan"); }
+  private static PlanKey createPlanKey(String jobId) {
+    return new PlanKey(new JobKey(Location.parse("s3://warehouse/table"), jobId), "plan");
+  }
 
-  private JobSchedule addJob(String jobId, int batchCount, int intermediateBatchCount, InjectedFaults faults) {
+  private JobSchedule addJob(
+      String jobId, int batchCount, int intermediateBatchCount, InjectedFaults faults) {
     BitSet missingIndexes = new BitSet();
     missingIndexes.set(0, batchCount);
-    JobSchedule job = new JobSchedule(createPlanKey(jobId), missingIndexes, intermediateBatchCount, -1, faults, new JobListener() {
-      @Override public void collectFragment(Fragment fragment) { collectedIndexes.add(fragment.batchIndex()); }
-      @Override public void failJob(Failure failure) { jobFailures.add(failure); }
-    });
+    JobSchedule job =
+        new JobSchedule(
+            createPlanKey(jobId),
+            missingIndexes,
+            intermediateBatchCount,
+            -1,
+            faults,
+            new JobListener() {
+              @Override
+              public void collectFragment(Fragment fragment) {
+                collectedIndexes.add(fragment.batchIndex());
+              }
+
+              @Override
+              public void failJob(Failure failure) {
+                jobFailures.add(failure);
+              }
+            });
     scheduler.addJob(job);
     return job;
   }
 
-  private JobSchedule addJob(int batchCount) { return addJob("job", batchCount, 0, InjectedFaults.NONE); }
+  private JobSchedule addJob(int batchCount) {
+    return addJob("job", batchCount, 0, InjectedFaults.NONE);
+  }
 
   private void advanceClock(long millis) {
     for (long elapsed = 0; elapsed < millis; elapsed += 20) {
       clock.addAndGet(20_000_000);
-      workers.stream().filter(worker -> !worker.isSilent).forEach(worker -> worker.sendEvents(List.of(), List.of()));
+      workers.stream()
+          .filter(worker -> !worker.isSilent)
+          .forEach(worker -> worker.sendEvents(List.of(), List.of()));
       scheduler.runTick();
     }
   }
@@ -88,7 +137,9 @@ class SchedulerTest {
   void fillsIdleSlotsBeforeAnyWorkerPrefetches() {
     List<FakeWorker> fleet = List.of(new FakeWorker(1), new FakeWorker(1), new FakeWorker(1));
     addJob(4);
-    assertThat(fleet).extracting(FakeWorker::getIndexes).containsExactly(List.of(0, 3), List.of(1), List.of(2));
+    assertThat(fleet)
+        .extracting(FakeWorker::getIndexes)
+        .containsExactly(List.of(0, 3), List.of(1), List.of(2));
   }
 
   @Test
@@ -116,8 +167,12 @@ class SchedulerTest {
     FakeWorker worker = new FakeWorker(4);
     IntStream.range(0, 20).forEach(index -> addJob("job-" + index, 1000, 0, InjectedFaults.NONE));
     Map<String, Integer> counts = new HashMap<>();
-    for (int step = 0; step < 2000; step++) { counts.merge(worker.stageOldest(1000).plan().job().jobId(), 1, Integer::sum); }
-    assertThat(counts).hasSize(20).allSatisfy((jobId, count) -> assertThat(count).isBetween(92, 108));
+    for (int step = 0; step < 2000; step++) {
+      counts.merge(worker.stageOldest(1000).plan().job().jobId(), 1, Integer::sum);
+    }
+    assertThat(counts)
+        .hasSize(20)
+        .allSatisfy((jobId, count) -> assertThat(count).isBetween(92, 108));
   }
 
   @Test
@@ -131,7 +186,9 @@ class SchedulerTest {
     assertThat(fast.held).isEmpty();
     advanceClock(400);
     assertThat(fast.getIndexes()).containsExactly(0);
-    assertThat(scheduler.getJobStatus(job).stragglers()).extracting(ScheduleStatus.Straggler::workerName).containsExactly("worker-0");
+    assertThat(scheduler.getJobStatus(job).stragglers())
+        .extracting(ScheduleStatus.Straggler::workerName)
+        .containsExactly("worker-0");
     fast.stageOldest(1000);
     assertThat(slow.held).isEmpty();
     assertThat(collectedIndexes).containsExactly(1, 0);
@@ -163,7 +220,9 @@ class SchedulerTest {
     addJob(1);
     for (int deathCount = 0; deathCount < 10; deathCount++) {
       FakeWorker worker = new FakeWorker(1);
-      assertThat(worker.held).extracting(Assignment::kind).containsExactly(deathCount == 0 ? Assignment.Kind.REGULAR : Assignment.Kind.ISOLATED);
+      assertThat(worker.held)
+          .extracting(Assignment::kind)
+          .containsExactly(deathCount == 0 ? Assignment.Kind.REGULAR : Assignment.Kind.ISOLATED);
       worker.connection.closeConnection();
     }
     assertThat(jobFailures).isEmpty();
@@ -176,18 +235,29 @@ class SchedulerTest {
     IntStream.range(0, 20).forEach(unused -> worker.failOldest(ErrorCode.STORE_UNAVAILABLE));
     assertThat(jobFailures).isEmpty();
     IntStream.range(0, 4).forEach(unused -> worker.failOldest(ErrorCode.INVALID_INPUT));
-    assertThat(jobFailures).singleElement().extracting(Failure::message).asString().contains("batch 0", "worker-0", "the cause");
+    assertThat(jobFailures)
+        .singleElement()
+        .extracting(Failure::message)
+        .asString()
+        .contains("batch 0", "worker-0", "the cause");
   }
 
   @Test
   void brokenWorkersDoNotFailTheJob() {
     FakeWorker healthy = new FakeWorker(1);
-    List<FakeWorker> brokenWorkers = IntStream.range(0, 8).mapToObj(unused -> new FakeWorker(1)).toList();
+    List<FakeWorker> brokenWorkers =
+        IntStream.range(0, 8).mapToObj(unused -> new FakeWorker(1)).toList();
     addJob(50);
     for (int step = 0; step < 200 && collectedIndexes.size() < 50; step++) {
-      for (FakeWorker broken : brokenWorkers) { while (!broken.held.isEmpty()) { broken.failOldest(ErrorCode.FAILURE); } }
+      for (FakeWorker broken : brokenWorkers) {
+        while (!broken.held.isEmpty()) {
+          broken.failOldest(ErrorCode.FAILURE);
+        }
+      }
       advanceClock(100);
-      if (!healthy.held.isEmpty()) { healthy.stageOldest(100); }
+      if (!healthy.held.isEmpty()) {
+        healthy.stageOldest(100);
+      }
     }
     assertThat(jobFailures).isEmpty();
     assertThat(collectedIndexes).hasSize(50).doesNotHaveDuplicates();
@@ -195,7 +265,9 @@ class SchedulerTest {
 
   @Test
   void adoptsAttemptsThatPredecessorAssigned() {
-    FakeWorker worker = new FakeWorker(4, new Assignment(1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0));
+    FakeWorker worker =
+        new FakeWorker(
+            4, new Assignment(1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0));
     addJob(3);
     assertThat(worker.getIndexes()).containsExactly(1, 0, 2);
     worker.stageOldest(10);
@@ -239,7 +311,11 @@ class SchedulerTest {
       } else if (action < 12) {
         advanceClock(random.nextInt(1000));
       } else if (!worker.held.isEmpty() && !worker.isSilent) {
-        if (action < 15) { worker.failOldest(ErrorCode.STORE_UNAVAILABLE); } else { worker.stageOldest(1 + random.nextInt(100)); }
+        if (action < 15) {
+          worker.failOldest(ErrorCode.STORE_UNAVAILABLE);
+        } else {
+          worker.stageOldest(1 + random.nextInt(100));
+        }
       }
     }
     assertThat(collectedIndexes).hasSize(3000).doesNotHaveDuplicates();

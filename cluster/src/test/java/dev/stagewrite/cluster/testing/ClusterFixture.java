@@ -1,41 +1,46 @@
 package dev.stagewrite.cluster.testing;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import dev.stagewrite.cluster.http.ClusterAccess;
-import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
-import java.util.Deque;
-import java.sql.DriverManager;
-import java.time.Duration;
-import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
+import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.http.WorkerServer;
+import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
-import java.util.List;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
-import java.util.Map;
 import dev.stagewrite.core.storage.ObjectStore;
-import java.nio.file.Path;
-import dev.stagewrite.query.QueryRequest;
-import java.sql.SQLException;
-import dev.stagewrite.cluster.http.ServerSettings;
-import dev.stagewrite.core.Sleeper;
-import java.sql.Statement;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
 import java.net.URI;
-import dev.stagewrite.cluster.worker.Worker;
-import dev.stagewrite.cluster.http.WorkerServer;
-import dev.stagewrite.cluster.worker.WorkerSettings;
-import static org.assertj.core.api.Assertions.assertThat;
-/** Coordinators and workers in this process, connected over loopback, with tables in a local directory. */
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Coordinators and workers in this process, connected over loopback, with tables in a local
+ * directory.
+ */
 public final class ClusterFixture implements AutoCloseable {
   public static final String TOKEN = "test-token";
   public static final String READ_TOKEN = "test-read-token";
@@ -45,98 +50,183 @@ public final class ClusterFixture implements AutoCloseable {
   private final Environment environment = Environment.of(new LocalObjectStore());
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final List<URI> endpoints = new ArrayList<>();
-  private ServerSettings serverSettings = new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
+  private ServerSettings serverSettings =
+      new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
 
   /** Runs before each request of one node; it can block or throw. */
-  public interface RequestHook { void beforeRequest(InterceptingObjectStore.Operation operation, Location location); }
+  public interface RequestHook {
+    void beforeRequest(InterceptingObjectStore.Operation operation, Location location);
+  }
 
-  public ClusterFixture(Path directory) { this.directory = directory; }
+  public ClusterFixture(Path directory) {
+    this.directory = directory;
+  }
 
   public static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("time waited for a condition").isLessThan(TIMEOUT);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time waited for a condition")
+          .isLessThan(TIMEOUT);
       Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
     }
   }
 
-  public Environment getEnvironment() { return environment; }
+  public Environment getEnvironment() {
+    return environment;
+  }
 
-  public Location getWarehouse() { return Location.of(directory.resolve("warehouse")); }
+  public Location getWarehouse() {
+    return Location.of(directory.resolve("warehouse"));
+  }
 
-  public Table getTable(String name) { return Table.at(environment, getWarehouse().resolve(name)); }
+  public Table getTable(String name) {
+    return Table.at(environment, getWarehouse().resolve(name));
+  }
 
-  public List<URI> getEndpoints() { return endpoints; }
+  public List<URI> getEndpoints() {
+    return endpoints;
+  }
 
-  public void enableTls(Path certificate, Path privateKey) { serverSettings = new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, certificate, privateKey); }
+  public void enableTls(Path certificate, Path privateKey) {
+    serverSettings = new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, certificate, privateKey);
+  }
 
-  public Coordinator startCoordinator() { return startCoordinator("_cluster", (operation, location) -> {}); }
+  public Coordinator startCoordinator() {
+    return startCoordinator("_cluster", (operation, location) -> {});
+  }
 
   public Coordinator startCoordinator(String stateName, RequestHook hook) {
-    Coordinator coordinator = new Coordinator(createEnvironment(hook), getWarehouse().resolve(stateName), "coordinator-" + endpoints.size());
-    CoordinatorServer server = new CoordinatorServer(coordinator, new TableCatalog(environment, getWarehouse()), serverSettings);
+    Coordinator coordinator =
+        new Coordinator(
+            createEnvironment(hook),
+            getWarehouse().resolve(stateName),
+            "coordinator-" + endpoints.size());
+    CoordinatorServer server =
+        new CoordinatorServer(
+            coordinator, new TableCatalog(environment, getWarehouse()), serverSettings);
     resources.push(server);
     resources.push(coordinator);
-    endpoints.add(URI.create((serverSettings.certificate() == null ? "http" : "https") + "://127.0.0.1:" + server.getPort()));
+    endpoints.add(
+        URI.create(
+            (serverSettings.certificate() == null ? "http" : "https")
+                + "://127.0.0.1:"
+                + server.getPort()));
     coordinator.startElection();
-    waitUntil(() -> coordinator.getActiveName() != null && (coordinator.isActive() || !coordinator.getActiveName().equals(coordinator.getStatus().name())));
+    waitUntil(
+        () ->
+            coordinator.getActiveName() != null
+                && (coordinator.isActive()
+                    || !coordinator.getActiveName().equals(coordinator.getStatus().name())));
     return coordinator;
   }
 
-  public Worker startWorker(int slotCount) { return startWorker(slotCount, endpoints, (operation, location) -> {}); }
+  public Worker startWorker(int slotCount) {
+    return startWorker(slotCount, endpoints, (operation, location) -> {});
+  }
 
   public Worker startWorker(int slotCount, List<URI> coordinators, RequestHook hook) {
     Worker worker = new Worker(createEnvironment(hook), createWorkerSettings(slotCount));
     resources.push(worker);
-    resources.push(new WorkerServer(worker, new ClusterAccess(List.copyOf(coordinators), TOKEN, serverSettings.certificate()), serverSettings));
+    resources.push(
+        new WorkerServer(
+            worker,
+            new ClusterAccess(List.copyOf(coordinators), TOKEN, serverSettings.certificate()),
+            serverSettings));
     waitUntil(() -> worker.getStatus().epoch() > 0);
     return worker;
   }
 
-  public WorkerSettings createWorkerSettings(int slotCount) { return new WorkerSettings("worker-" + resources.size(), slotCount, directory.resolve("scratch"), 256_000_000); }
+  public WorkerSettings createWorkerSettings(int slotCount) {
+    return new WorkerSettings(
+        "worker-" + resources.size(), slotCount, directory.resolve("scratch"), 256_000_000);
+  }
 
-  public CoordinatorClient createClient() { return new CoordinatorClient(new ClusterAccess(List.copyOf(endpoints), TOKEN, serverSettings.certificate())); }
+  public CoordinatorClient createClient() {
+    return new CoordinatorClient(
+        new ClusterAccess(List.copyOf(endpoints), TOKEN, serverSettings.certificate()));
+  }
 
-  /** Returns a request with one batch for each input file, whose input {@code events} has the ids from 0. */
+  /**
+   * Returns a request with one batch for each input file, whose input {@code events} has the ids
+   * from 0.
+   */
   public QueryRequest createRequest(String tableName, String jobId, int fileCount, String sql) {
     Path input = directory.resolve("input-" + fileCount);
     if (!Files.exists(input)) {
-      try (Connection connection = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = connection.createStatement()) {
+      try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+          Statement statement = connection.createStatement()) {
         Files.createDirectories(input);
         for (int index = 0; index < fileCount; index++) {
-          statement.execute(String.format("COPY (SELECT range AS id FROM range(%d, %d)) TO '%s/%03d.parquet'", index * ROWS_PER_FILE, (index + 1) * ROWS_PER_FILE, input, index));
+          statement.execute(
+              String.format(
+                  "COPY (SELECT range AS id FROM range(%d, %d)) TO '%s/%03d.parquet'",
+                  index * ROWS_PER_FILE, (index + 1) * ROWS_PER_FILE, input, index));
         }
-      } catch (SQLException | IOException e) { throw new IllegalStateException(e); }
+      } catch (SQLException | IOException e) {
+        throw new IllegalStateException(e);
+      }
     }
-    return QueryRequest.of(jobId, getWarehouse().resolve(tableName), sql, Map.of("events", List.of(Location.of(input)))).withBatchSizeBytes(0L);
+    return QueryRequest.of(
+            jobId,
+            getWarehouse().resolve(tableName),
+            sql,
+            Map.of("events", List.of(Location.of(input))))
+        .withBatchSizeBytes(0L);
   }
 
-  public QueryRequest createRequest(String tableName, int fileCount) { return createRequest(tableName, "job", fileCount, "SELECT id FROM events"); }
+  public QueryRequest createRequest(String tableName, int fileCount) {
+    return createRequest(tableName, "job", fileCount, "SELECT id FROM events");
+  }
 
   /** Asserts that the current version holds each id of {@code fileCount} input files once. */
   public void assertAllRowsOnce(String tableName, int fileCount) {
-    assertThat(new TableQuery(environment).runQuery(getWarehouse().resolve(tableName), null,
-        "SELECT count(*) || ' ' || count(DISTINCT id) || ' ' || max(id) FROM " + tableName).rows().get(0).toString())
-        .contains(fileCount * ROWS_PER_FILE + " " + fileCount * ROWS_PER_FILE + " " + (fileCount * ROWS_PER_FILE - 1));
+    assertThat(
+            new TableQuery(environment)
+                .runQuery(
+                    getWarehouse().resolve(tableName),
+                    null,
+                    "SELECT count(*) || ' ' || count(DISTINCT id) || ' ' || max(id) FROM "
+                        + tableName)
+                .rows()
+                .get(0)
+                .toString())
+        .contains(
+            fileCount * ROWS_PER_FILE
+                + " "
+                + fileCount * ROWS_PER_FILE
+                + " "
+                + (fileCount * ROWS_PER_FILE - 1));
   }
 
   /** Counts the objects below a prefix of a table. */
   public int countObjects(String tableName, String prefix) {
     AtomicInteger count = new AtomicInteger();
-    environment.store().forEachPage(getWarehouse().resolve(tableName + "/" + prefix), ObjectStore.Depth.DESCENDANTS, page -> count.addAndGet(page.objects().size()));
+    environment
+        .store()
+        .forEachPage(
+            getWarehouse().resolve(tableName + "/" + prefix),
+            ObjectStore.Depth.DESCENDANTS,
+            page -> count.addAndGet(page.objects().size()));
     return count.get();
   }
 
   private Environment createEnvironment(RequestHook hook) {
-    return Environment.of(new InterceptingObjectStore() {
-      @Override
-      protected <T> T intercept(Operation operation, Location location, Function<ObjectStore, T> request) {
-        hook.beforeRequest(operation, location);
-        return request.apply(environment.store());
-      }
-    });
+    return Environment.of(
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            hook.beforeRequest(operation, location);
+            return request.apply(environment.store());
+          }
+        });
   }
 
   @Override
-  public void close() throws Exception { while (!resources.isEmpty()) { resources.pop().close(); } }
+  public void close() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
 }
