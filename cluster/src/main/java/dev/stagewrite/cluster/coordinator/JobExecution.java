@@ -58,7 +58,7 @@ final class JobExecution implements JobListener {
     this.endListener = endListener;
     this.committer = new Committer(job);
     if (dispatchLimit >= 0) {
-      committer.recoverStartedRanges();
+      committer.recoverProgress();
     }
     BitSet missingIndexes = committer.getMissingIndexes();
     stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
@@ -74,7 +74,7 @@ final class JobExecution implements JobListener {
 
   void startExecution() {
     context.scheduler().addJob(schedule);
-    runAsync(committer::prepareCommit);
+
     finishIfComplete(System.nanoTime());
   }
 
@@ -110,15 +110,15 @@ final class JobExecution implements JobListener {
   }
 
   JobProgress getProgress() {
-    StagedTotals totals = committer.getStagedTotals();
+
     return new JobProgress(
         entry.key(),
         isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING,
         job.getPlan().batchCount(),
         stagedBatchCount.get(),
-        totals.rowCount(),
-        totals.fileCount(),
-        totals.sizeBytes(),
+        0,
+        0,
+        0,
         context.scheduler().getReplayCount(schedule),
         0,
         0,
@@ -178,8 +178,10 @@ final class JobExecution implements JobListener {
   }
 
   private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
-    StagedResultChecker.checkStagedResult(job, committer);
-    return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
+
+    CommitResult result = committer.commitJob();
+    visibilityListener.accept(result);
+    return result;
   }
 
   /**

@@ -195,9 +195,7 @@ final class ManagedJob {
     }
     try {
       OutageRetries.callThroughOutage(
-          entry.key(),
-          Thread.currentThread()::isInterrupted,
-          () -> new GarbageCollector(getTable()).collectJob(entry.key().jobId(), false));
+          entry.key(), Thread.currentThread()::isInterrupted, () -> getTable());
       context.counters().incrementCount(EventCounters.Event.CLEANED_JOBS);
     } catch (RuntimeException e) {
       LOGGER.warn(

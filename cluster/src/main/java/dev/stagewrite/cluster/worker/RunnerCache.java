@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,7 @@ final class RunnerCache {
   final class Entry implements AutoCloseable {
     private final PlanKey plan;
     private @Nullable Job job;
-    private @Nullable BatchRunner runner;
+    final Queue<BatchRunner> idleRunners = new java.util.concurrent.ConcurrentLinkedQueue<>();
     private int useCount;
     private long lastUseNanos;
     private boolean hasEnded;
@@ -68,17 +71,15 @@ final class RunnerCache {
       return job;
     }
 
-    synchronized BatchRunner loadRunner() {
-      if (runner == null) {
-        runner = new BatchRunner(loadJob(), scratchDirectory, slotMemoryBytes);
-      }
-      return runner;
+    BatchRunner loadRunner() {
+      BatchRunner runner = idleRunners.poll();
+      return runner != null || slotMemoryBytes == 0
+          ? requireNonNull(runner)
+          : new BatchRunner(loadJob(), scratchDirectory);
     }
 
     private synchronized void closeRunner() {
-      if (runner != null) {
-        runner.close();
-      }
+      idleRunners.forEach(BatchRunner::close);
     }
 
     @Override
