@@ -24,13 +24,13 @@ final class BatchTimings {
    * times slower than the median it computed.
    */
   double addComputed(WorkerMessage.Computed computed, long elapsedNanos) {
-    computeNanos.addSample(Math.max(1, computed.computeNanos()));
+    computeNanos.addSample((double) Math.max(1, computed.computeNanos()));
     latencyNanos.addSample(
-        Math.max(0, elapsedNanos - computed.computeNanos() - computed.waitNanos()));
-    inputBytes.addSample(Math.max(1, computed.inputSizeBytes()));
-    return computed.computeNanos()
+        (double) Math.max(0, elapsedNanos - computed.computeNanos() - computed.waitNanos()));
+    inputBytes.addSample((double) Math.max(1, computed.inputSizeBytes()));
+    return (double) computed.computeNanos()
         / computeNanos.getMedian()
-        / Math.max(1, computed.inputSizeBytes() / inputBytes.getMedian());
+        / Math.max(1, (double) computed.inputSizeBytes() / inputBytes.getMedian());
   }
 
   void addAttemptDuration(long nanos) {
