@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -58,7 +59,7 @@ final class JobExecution implements JobListener {
     this.endListener = endListener;
     this.committer = new Committer(job);
     if (dispatchLimit >= 0) {
-      committer.recoverProgress();
+      committer.recoverStartedRanges();
     }
     BitSet missingIndexes = committer.getMissingIndexes();
     stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
@@ -74,7 +75,7 @@ final class JobExecution implements JobListener {
 
   void startExecution() {
     context.scheduler().addJob(schedule);
-
+    runAsync(committer::prepareCommit);
     finishIfComplete(System.nanoTime());
   }
 
@@ -110,15 +111,15 @@ final class JobExecution implements JobListener {
   }
 
   JobProgress getProgress() {
-
+    StagedTotals totals = committer.getStagedTotals();
     return new JobProgress(
         entry.key(),
         isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING,
         job.getPlan().batchCount(),
         stagedBatchCount.get(),
-        0,
-        0,
-        0,
+        totals.rowCount(),
+        totals.fileCount(),
+        totals.sizeBytes(),
         context.scheduler().getReplayCount(schedule),
         0,
         0,
@@ -178,10 +179,7 @@ final class JobExecution implements JobListener {
   }
 
   private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
-
-    CommitResult result = committer.commitJob();
-    visibilityListener.accept(result);
-    return result;
+    return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
   }
 
   /**

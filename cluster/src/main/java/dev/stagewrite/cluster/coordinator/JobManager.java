@@ -12,8 +12,7 @@ import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
@@ -153,10 +152,8 @@ final class JobManager implements JobService {
                         + "' of table "
                         + key.table()
                         + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
-    return new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId())
-        .findState()
-        .map(JobStateMachine.Observation::state)
-        .filter(JobState::hasEnded)
+    return new JobInspector(Table.at(context.environment(), key.table()))
+        .findOutcome(key.jobId())
         .map(state -> ManagedJob.applyOutcome(progress, state))
         .orElse(progress);
   }
