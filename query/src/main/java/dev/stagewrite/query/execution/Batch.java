@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.plan.BatchInput;
 import java.util.Optional;
 
 /**
@@ -14,11 +15,29 @@ import java.util.Optional;
 public final class Batch implements AutoCloseable {
   private final BatchRunner runner;
   private final Attempt attempt;
+  private final BatchInput input;
+
   private volatile boolean isCancelled;
 
-  Batch(BatchRunner runner, Attempt attempt) {
+  Batch(BatchRunner runner, Attempt attempt, BatchInput input) {
+    this.input = input;
     this.runner = runner;
     this.attempt = attempt;
+  }
+
+  /** Returns the bytes of the split input that the batch covers. */
+  public long getInputSizeBytes() {
+    return input.sumSizeBytes();
+  }
+
+  /** Returns the size of the files that wait for the stage phase; the compute phase uploads all. */
+  public long getOutputSizeBytes() {
+    return 0;
+  }
+
+  /** Names the batch's input, for error messages. */
+  public String describeInput() {
+    return input.describeInput();
   }
 
   /** Copies the batch's input to local files. */
@@ -29,7 +48,7 @@ public final class Batch implements AutoCloseable {
   /** Runs the query and writes local files. Waits while another batch of the runner computes. */
   public void computeResult() {
     checkNotCancelled();
-    runner.computeResult(attempt);
+    runner.computeResult(attempt, input);
   }
 
   /**
@@ -40,6 +59,7 @@ public final class Batch implements AutoCloseable {
    */
   public Optional<Fragment> stageResult(Runnable beforeStaging) {
     checkNotCancelled();
+
     beforeStaging.run();
     return attempt.stageFragment();
   }

@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.input.InputLoader;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.output.ResultWriter;
@@ -14,23 +15,38 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
 
-/** Runs batches of one job, one at a time, on a reused single-threaded engine. Not thread-safe. */
+/**
+ * Runs batches of one job. Thread-safe: each batch that computes takes a single-threaded engine
+ * from a pool.
+ */
 public final class BatchRunner implements AutoCloseable {
   private final Job job;
   private final QueryPlan plan;
-  private final Engine engine;
-  private boolean hasLoadedSmallInputs;
+  private final EngineSettings settings;
+  private final Queue<Engine> idleEngines = new LinkedBlockingQueue<>();
+  private volatile boolean isClosed;
 
-  /** Starts an engine with a scratch directory below {@code scratchRoot}. */
+  /**
+   * Keeps local files below {@code scratchRoot}, and gives each engine the default memory limit.
+   */
   public BatchRunner(Job job, Path scratchRoot) {
-    this.job = job;
-    this.plan = QueryPlan.of(job);
-    this.engine = new Engine(scratchRoot, 1);
+    this(job, scratchRoot, EngineSettings.of(scratchRoot, 1).memoryLimitBytes());
   }
 
   /**
-   * Runs a batch as a new attempt, and stages it.
+   * Keeps local files below {@code scratchRoot}; an engine spills above {@code memoryLimitBytes}.
+   */
+  public BatchRunner(Job job, Path scratchRoot, long memoryLimitBytes) {
+    this.job = job;
+    this.plan = QueryPlan.of(job);
+    this.settings = EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes);
+  }
+
+  /**
+   * Runs all phases of a new attempt of a batch.
    *
    * @param beforeStaging runs after the files are written and before the record is
    * @return the record that won; empty if the job has ended
@@ -45,31 +61,36 @@ public final class BatchRunner implements AutoCloseable {
 
   /** Starts a new attempt, whose phases the caller runs. */
   public Batch createBatch(int batchIndex) {
-    return new Batch(this, job.startAttempt(batchIndex));
+    return new Batch(
+        this, job.startAttempt(batchIndex), job.readBatchInput(batchIndex, BatchInput.class));
   }
 
-  synchronized void computeResult(Attempt attempt) {
+  void computeResult(Attempt attempt, BatchInput input) {
     int batchIndex = attempt.getBatchIndex();
-    BatchInput input = job.readBatchInput(batchIndex, BatchInput.class);
-    Path inputDirectory = engine.getDirectory().resolve("batch");
+    Engine idleEngine = idleEngines.poll();
+    Engine engine = idleEngine != null ? idleEngine : new Engine(settings);
+
     try {
-      for (int index = 0; !hasLoadedSmallInputs && index < plan.smallInputs().size(); index++) {
-        loadInput(plan.smallInputs().get(index), engine.getDirectory().resolve("small-" + index));
+      for (int index = 0; idleEngine == null && index < plan.smallInputs().size(); index++) {
+        loadInput(engine, plan.smallInputs().get(index), "small-" + index);
       }
-      hasLoadedSmallInputs = true;
-      loadInput(plan.splitInput().withFiles(input.files()), inputDirectory);
+      loadInput(engine, plan.splitInput().withFiles(input.files()), "batch");
       ResultWriter.writeResult(engine, plan.sql(), job.getSpec(), attempt);
     } catch (StagewriteException e) {
+      engine.close();
       throw new StagewriteException(
           e.getCode(),
           "Batch " + batchIndex + " (" + input.describeInput() + ") failed: " + e.getMessage(),
           e);
-    } finally {
-      Engine.deleteRecursively(inputDirectory);
+    }
+    idleEngines.add(engine);
+    if (isClosed) {
+      close();
     }
   }
 
-  private void loadInput(PinnedInput input, Path directory) {
+  private void loadInput(Engine engine, PinnedInput input, String directoryName) {
+    Path directory = engine.getDirectory().resolve(directoryName);
     Engine.deleteRecursively(directory);
     InputLoader.loadInput(
         job.getTable().getEnvironment(),
@@ -81,6 +102,9 @@ public final class BatchRunner implements AutoCloseable {
 
   @Override
   public void close() {
-    engine.close();
+    isClosed = true;
+    for (Engine engine = idleEngines.poll(); engine != null; engine = idleEngines.poll()) {
+      engine.close();
+    }
   }
 }
