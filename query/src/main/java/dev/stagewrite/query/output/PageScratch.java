@@ -1,0 +1,51 @@
+package dev.stagewrite.query.output;
+
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import java.util.Objects;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/** The buffers and the zstd context with which one thread encodes pages. Instances are pooled, since a tiny batch cannot amortize them. */
+final class PageScratch implements AutoCloseable {
+  private static final int MAXIMUM_POOLED_BYTES = 16 << 20;
+  private static final Deque<PageScratch> POOL = new ConcurrentLinkedDeque<>();
+
+  private final ZstdCompressCtx context = new ZstdCompressCtx();
+  private final ByteSink page = new ByteSink();
+  private long[] numbers = new long[0];
+  // zstd-jni pins heap arrays, which blocks garbage collection in every thread; copying is cheaper.
+  private ByteBuffer input = ByteBuffer.allocateDirect(0);
+  private ByteBuffer output = ByteBuffer.allocateDirect(0);
+
+  private PageScratch() {}
+
+  static PageScratch acquireScratch() { return Objects.requireNonNullElseGet(POOL.pollFirst(), PageScratch::new); }
+
+  /** Returns the emptied buffer of the page's uncompressed content. */
+  ByteSink startPage() { page.setSize(0); return page; }
+
+  /** Returns an array of at least {@code count} elements, valid until the next call. */
+  long[] reserveNumbers(int count) {
+    if (numbers.length < count) { numbers = new long[Math.max(count, 2 * numbers.length)]; }
+    return numbers;
+  }
+
+  /** Returns the page as a zstd frame. */
+  byte[] compressPage(int level) {
+    int size = page.getSize();
+    if (input.capacity() < size || output.capacity() == 0) {
+      input = ByteBuffer.allocateDirect(Math.max(size + size / 2, 1 << 18));
+      output = ByteBuffer.allocateDirect(Math.toIntExact(Zstd.compressBound(input.capacity())));
+    }
+    input.put(0, page.getBytes(), 0, size);
+    byte[] frame = new byte[context.setLevel(level).compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
+    output.get(0, frame);
+    return frame;
+  }
+
+  @Override public void close() {
+    if (input.capacity() + 8L * numbers.length <= MAXIMUM_POOLED_BYTES) { POOL.addFirst(this); } else { context.close(); }
+  }
+}

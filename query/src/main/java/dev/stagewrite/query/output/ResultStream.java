@@ -1,0 +1,58 @@
+package dev.stagewrite.query.output;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import dev.stagewrite.query.engine.Engine;
+import java.util.function.IntFunction;
+import java.util.List;
+import java.sql.SQLException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.sql.ResultSetMetaData;
+import org.duckdb.DuckDBPreparedStatement;
+
+/** A prepared query whose result is read as DuckDB's native chunks, without materializing it. */
+final class ResultStream implements AutoCloseable {
+  private final DuckDBPreparedStatement statement;
+
+  /** Receives the chunks of a result. */
+  @FunctionalInterface
+  interface ChunkConsumer {
+    /** Reads a chunk. The vector of each column index is valid only during the call. */
+    void acceptChunk(IntFunction<ByteBuffer> vectors, int rowCount);
+  }
+
+  ResultStream(Engine engine, String sql) {
+    try { statement = engine.getConnection().prepare(sql); }
+    catch (SQLException e) { throw Engine.toException(e); }
+  }
+
+  List<DuckDbType.Field> getColumns() {
+    try {
+      ResultSetMetaData metadata = statement.getMetaData();
+      List<DuckDbType.Field> columns = new ArrayList<>();
+      for (int index = 1; index <= metadata.getColumnCount(); index++) {
+        columns.add(new DuckDbType.Field(metadata.getColumnName(index), DuckDbType.parseType(metadata.getColumnTypeName(index))));
+      }
+      return columns;
+    } catch (SQLException e) { throw Engine.toException(e); }
+  }
+
+  /** Runs the query. It throws if the query fails or is cancelled, also after some chunks. */
+  void readChunks(ChunkConsumer consumer) {
+    try (org.duckdb.DuckDBChunkedResult result = statement.query()) {
+      ByteBuffer pointer = NativeFunction.getResultPointer(result);
+      while (NativeFunction.FETCH_CHUNK.call(pointer) instanceof ByteBuffer chunk) {
+        try {
+          consumer.acceptChunk(index -> NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index), (int) NativeFunction.DATA_CHUNK_GET_SIZE.callForLong(chunk));
+        } finally { NativeFunction.DESTROY_DATA_CHUNK.call(chunk); }
+      }
+      if (NativeFunction.RESULT_ERROR.call(pointer) instanceof byte[] message) {
+        throw Engine.toException(new SQLException(new String(message, UTF_8)));
+      }
+    } catch (SQLException e) { throw Engine.toException(e); }
+  }
+
+  @Override public void close() {
+    try { statement.close(); } catch (SQLException e) { throw Engine.toException(e); }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.stagewrite.query.output;
+
+import java.util.Arrays;
+/**
+ * The non-null values of a column. A number takes one word. A byte string takes two, in DuckDB's
+ * layout, so that a vector is copied in bulk: a 4-byte length, then up to 12 bytes padded with
+ * zeros, or else a 4-byte prefix and the offset of the whole string in an external array.
+ */
+final class ValueBuffer {
+  static final int MAXIMUM_INLINE_BYTES = 12;
+
+  private final int wordsPerValue;
+  private final ByteSink external = new ByteSink();
+  private long[] words = new long[0];
+  private int count;
+
+  ValueBuffer(boolean isBinary) { wordsPerValue = isBinary ? 2 : 1; }
+
+  boolean isBinary() { return wordsPerValue == 2; }
+
+  int getCount() { return count; }
+
+  void setCount(int count) { this.count = count; }
+
+  long[] getWords() { return words; }
+
+  long getSizeBytes() { return 8L * wordsPerValue * count + external.getSize(); }
+
+  long getCapacityBytes() { return 8L * words.length + external.getBytes().length; }
+
+  void clear() { count = 0; external.setSize(0); }
+
+  /** Returns the words, with room for {@code valueCount} more values. */
+  long[] reserveWords(int valueCount) {
+    int capacity = (count + valueCount) * wordsPerValue;
+    if (capacity > words.length) { words = Arrays.copyOf(words, Math.max(capacity, 2 * words.length)); }
+    return words;
+  }
+
+  int getLength(int index) { return (int) words[2 * index]; }
+
+  /** Replaces the native pointers of the strings from {@code start} by copies. */
+  void copyExternalStrings(int start) {
+    for (int index = start; index < count; index++) {
+      int length = getLength(index);
+      if (length > MAXIMUM_INLINE_BYTES) {
+        int offset = external.getSize();
+        NativeFunction.copyMemory(words[2 * index + 1], external.reserveBytes(length), offset, length);
+        external.setSize(offset + length);
+        words[2 * index + 1] = offset;
+      }
+    }
+  }
+
+  void addBytes(byte[] source, int offset, int length) {
+    int start = external.getSize();
+    external.writeBytes(source, offset, length);
+    byte[] bytes = external.getBytes();
+    ByteSink.setLong(bytes, start + length, 0);
+    ByteSink.setLong(bytes, start + length + 8, 0);
+    boolean isInline = length <= MAXIMUM_INLINE_BYTES;
+    reserveWords(1)[2 * count] = length | ByteSink.getLong(bytes, start) << 32;
+    words[2 * count++ + 1] = isInline ? ByteSink.getLong(bytes, start + 4) : start;
+    if (isInline) { external.setSize(start); }
+  }
+
+  void addValue(ValueBuffer source, int index) {
+    if (isBinary() && source.getLength(index) > MAXIMUM_INLINE_BYTES) {
+      addBytes(source.external.getBytes(), (int) source.words[2 * index + 1], source.getLength(index));
+    } else {
+      System.arraycopy(source.words, index * wordsPerValue, reserveWords(1), count++ * wordsPerValue, wordsPerValue);
+    }
+  }
+
+  /** Writes the bytes of a string, and up to 12 bytes of padding after them. Returns the offset of its end. */
+  int copyString(int index, byte[] target, int offset) {
+    long first = words[2 * index];
+    long second = words[2 * index + 1];
+    int length = (int) first;
+    if (length <= MAXIMUM_INLINE_BYTES) {
+      ByteSink.setLong(target, offset, first >>> 32);
+      ByteSink.setLong(target, offset + 4, second);
+    } else {
+      System.arraycopy(external.getBytes(), (int) second, target, offset, length);
+    }
+    return offset + length;
+  }
+
+  byte[] getString(int index) {
+    byte[] padded = new byte[getLength(index) + MAXIMUM_INLINE_BYTES];
+    return Arrays.copyOf(padded, copyString(index, padded, 0));
+  }
+
+  /** Returns the first 8 bytes of a string, padded with zeros, as a big-endian number. */
+  long getPrefix(int index) {
+    long first = words[2 * index];
+    long second = words[2 * index + 1];
+    return Long.reverseBytes((int) first <= MAXIMUM_INLINE_BYTES ? first >>> 32 | second << 32 : ByteSink.getLong(external.getBytes(), (int) second));
+  }
+
+  /** Compares two strings whose first 8 bytes are equal. */
+  int compareSuffixes(int left, int right) {
+    if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) { return compareExternal(left, this, right); }
+    int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
+    return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
+  }
+
+  private int getBytes8To11(int index) {
+    long second = words[2 * index + 1];
+    return (int) Long.reverseBytes(getLength(index) <= MAXIMUM_INLINE_BYTES ? second : ByteSink.getLong(external.getBytes(), (int) second + 4));
+  }
+
+  /** Compares two strings that are not inline. */
+  int compareExternal(int index, ValueBuffer other, int otherIndex) {
+    int start = (int) words[2 * index + 1];
+    int otherStart = (int) other.words[2 * otherIndex + 1];
+    return Arrays.compareUnsigned(external.getBytes(), start, start + getLength(index), other.external.getBytes(), otherStart, otherStart + other.getLength(otherIndex));
+  }
+
+  /** Returns a 64-bit digest of a string that is not inline. */
+  long hashExternal(int index) {
+    byte[] bytes = external.getBytes();
+    int start = (int) words[2 * index + 1];
+    int last = start + getLength(index) - 8;
+    long hash = 0;
+    for (int offset = start; offset < last; offset += 8) { hash = Long.rotateLeft((hash ^ ByteSink.getLong(bytes, offset)) * 0x9e3779b97f4a7c15L, 29); }
+    return hash ^ ByteSink.getLong(bytes, last);
+  }
+}
