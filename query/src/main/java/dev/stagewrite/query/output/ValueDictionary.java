@@ -5,7 +5,7 @@ final class ValueDictionary {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int INITIAL_SLOT_COUNT = 16;
 
-  private final ValueBuffer values;
+  private ValueBuffer values;
   /** For each slot, a value's id plus 1, or 0. */
   private int[] slots = new int[INITIAL_SLOT_COUNT];
 
@@ -17,7 +17,8 @@ final class ValueDictionary {
   long getCapacityBytes() { return values.getCapacityBytes() + 4L * slots.length; }
 
   /** Removes the values whose id is at least {@code count}. No value can be encoded afterwards. */
-  void freeze(int count) { values.setCount(count); slots = new int[0]; }
+  void freeze(int count) {
+ ValueBuffer kept = new ValueBuffer(values.isBinary()); for (int id = 0; id < count; id++) { kept.addValue(values, id); } values = kept; slots = new int[0]; }
 
   /** Writes the id of each value of {@code source}. Stops and returns false once there are more than {@code maximumCount} distinct values. */
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {

@@ -69,11 +69,11 @@ class ResultWriterTest {
 
   @Test void truncatesStringBoundsOutwards() {
     FileMetrics.Column column = encodeStatistics("[repeat('😀', 40), repeat('é', 40), chr(65533)]");
-    assertThat(UTF_8.decode(column.lowerBound())).hasToString("é".repeat(16));
-    assertThat(UTF_8.decode(column.upperBound())).hasToString("😀".repeat(15) + "😁");
+    assertThat(UTF_8.decode(column.lowerBound()).toString()).isEqualTo("é".repeat(16));
+    assertThat(UTF_8.decode(column.upperBound()).toString()).isEqualTo("😀".repeat(15) + "😁");
     assertThat(encodeStatistics("[repeat(chr(1114111), 40)]").upperBound()).isNull();
     assertThat(encodeStatistics("[unhex(repeat('ff', 40))]").upperBound()).isNull();
-    assertThat(UTF_8.decode(encodeStatistics("[repeat(chr(55295), 40)]").upperBound())).hasToString("\ud7ff".repeat(15) + "\ue000");
+    assertThat(UTF_8.decode(encodeStatistics("[repeat(chr(55295), 40)]").upperBound()).toString()).isEqualTo("\ud7ff".repeat(15) + "\ue000");
   }
 
   @Test void finishesFilesAtTheTargetSize() {
