@@ -1,15 +1,15 @@
 package dev.stagewrite.query.output;
 
+import dev.stagewrite.core.job.FileMetrics;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import org.apache.iceberg.types.Conversions;
-import dev.stagewrite.core.job.FileMetrics;
-import org.jspecify.annotations.Nullable;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /** The counts and bounds of a column in a row group or a file. */
 final class ColumnStatistics {
@@ -30,17 +30,29 @@ final class ColumnStatistics {
     this.comparator = org.apache.iceberg.types.Comparators.forType(column.type().asPrimitiveType());
   }
 
-  long getEntryCount() { return entryCount; }
+  long getEntryCount() {
+    return entryCount;
+  }
 
-  long getSizeBytes() { return sizeBytes; }
+  long getSizeBytes() {
+    return sizeBytes;
+  }
 
-  @Nullable Object getMinimum() { return minimum; }
+  @Nullable Object getMinimum() {
+    return minimum;
+  }
 
-  @Nullable Object getMaximum() { return maximum; }
+  @Nullable Object getMaximum() {
+    return maximum;
+  }
 
-  void addSize(long pageSizeBytes) { sizeBytes += pageSizeBytes; }
+  void addSize(long pageSizeBytes) {
+    sizeBytes += pageSizeBytes;
+  }
 
-  /** Counts a page. The bounds of a dictionary-encoded page can be added later, from the dictionary. */
+  /**
+   * Counts a page. The bounds of a dictionary-encoded page can be added later, from the dictionary.
+   */
   void addCounts(int pageEntryCount, ValueBuffer values) {
     entryCount += pageEntryCount;
     nullCount += pageEntryCount - values.getCount();
@@ -50,25 +62,45 @@ final class ColumnStatistics {
   }
 
   void addBounds(ValueBuffer values) {
-    if (values.getCount() == 0) { return; }
-    if (values.isBinary()) { addStringBounds(values); }
-    else if (isFloatingPoint()) { addFloatingPointBounds(values); }
-    else { addIntegerBounds(values.getWords(), values.getCount()); }
+    if (values.getCount() == 0) {
+      return;
+    }
+    if (values.isBinary()) {
+      addStringBounds(values);
+    } else if (isFloatingPoint()) {
+      addFloatingPointBounds(values);
+    } else {
+      addIntegerBounds(values.getWords(), values.getCount());
+    }
   }
 
   void addStatistics(ColumnStatistics other) {
-    entryCount += other.entryCount; nullCount += other.nullCount; nanCount += other.nanCount; sizeBytes += other.sizeBytes;
-    if (other.minimum != null && other.maximum != null) { addRange(other.minimum, other.maximum); }
+    entryCount += other.entryCount;
+    nullCount += other.nullCount;
+    nanCount += other.nanCount;
+    sizeBytes += other.sizeBytes;
+    if (other.minimum != null && other.maximum != null) {
+      addRange(other.minimum, other.maximum);
+    }
   }
 
-  private boolean isFloatingPoint() { return column.type() instanceof Types.FloatType || column.type() instanceof Types.DoubleType; }
+  private boolean isFloatingPoint() {
+    return column.type() instanceof Types.FloatType || column.type() instanceof Types.DoubleType;
+  }
 
-  private double toDouble(long word) { return column.type() instanceof Types.FloatType ? Float.intBitsToFloat((int) word) : Double.longBitsToDouble(word); }
+  private double toDouble(long word) {
+    return column.type() instanceof Types.FloatType
+        ? Float.intBitsToFloat((int) word)
+        : Double.longBitsToDouble(word);
+  }
 
   private void addIntegerBounds(long[] words, int count) {
     long lowest = words[0];
     long highest = words[0];
-    for (int index = 1; index < count; index++) { lowest = Math.min(lowest, words[index]); highest = Math.max(highest, words[index]); }
+    for (int index = 1; index < count; index++) {
+      lowest = Math.min(lowest, words[index]);
+      highest = Math.max(highest, words[index]);
+    }
     addRange(column.toObject(lowest), column.toObject(highest));
   }
 
@@ -78,75 +110,135 @@ final class ColumnStatistics {
     double highest = Double.NEGATIVE_INFINITY;
     for (int index = 0; index < values.getCount(); index++) {
       double value = toDouble(values.getWords()[index]);
-      if (value < lowest) { lowest = value; }
-      if (value > highest) { highest = value; }
+      if (value < lowest) {
+        lowest = value;
+      }
+      if (value > highest) {
+        highest = value;
+      }
     }
     lowest = lowest == 0 ? -0.0 : lowest;
     highest = highest == 0 ? 0.0 : highest;
-    if (column.type() instanceof Types.FloatType) { addRange((float) lowest, (float) highest); } else { addRange(lowest, highest); }
+    if (column.type() instanceof Types.FloatType) {
+      addRange((float) lowest, (float) highest);
+    } else {
+      addRange(lowest, highest);
+    }
   }
 
   private void addStringBounds(ValueBuffer values) {
-    // Decimals are signed; inverting the top bit of other prefixes makes signed order equal byte order.
+    // Decimals are signed; inverting the top bit of other prefixes makes signed order equal byte
+    // order.
     long inversion = column.type() instanceof Types.DecimalType ? 0 : Long.MIN_VALUE;
-    int lowest = 0; int highest = 0;
+    int lowest = 0;
+    int highest = 0;
     long lowestPrefix = values.getPrefix(0) ^ inversion;
     long highestPrefix = lowestPrefix;
     for (int index = 1; index < values.getCount(); index++) {
       long prefix = values.getPrefix(index) ^ inversion;
-      if (prefix < lowestPrefix || (prefix == lowestPrefix && values.compareSuffixes(index, lowest) < 0)) { lowest = index; lowestPrefix = prefix; }
-      if (prefix > highestPrefix || (prefix == highestPrefix && values.compareSuffixes(index, highest) > 0)) { highest = index; highestPrefix = prefix; }
+      if (prefix < lowestPrefix
+          || (prefix == lowestPrefix && values.compareSuffixes(index, lowest) < 0)) {
+        lowest = index;
+        lowestPrefix = prefix;
+      }
+      if (prefix > highestPrefix
+          || (prefix == highestPrefix && values.compareSuffixes(index, highest) > 0)) {
+        highest = index;
+        highestPrefix = prefix;
+      }
     }
     addRange(column.toObject(values.getString(lowest)), column.toObject(values.getString(highest)));
   }
 
   private void addRange(Object lowest, Object highest) {
-    if (minimum == null || comparator.compare(lowest, minimum) < 0) { minimum = lowest; }
-    if (maximum == null || comparator.compare(highest, maximum) > 0) { maximum = highest; }
+    if (minimum == null || comparator.compare(lowest, minimum) < 0) {
+      minimum = lowest;
+    }
+    if (maximum == null || comparator.compare(highest, maximum) > 0) {
+      maximum = highest;
+    }
   }
 
   /**
-   * Returns false where bounds would make some reader skip a matching row: most engines order NaN above every
-   * number, yet prune by the upper bound; and Iceberg Java compares UUIDs as signed, others as unsigned.
+   * Returns false where bounds would make some reader skip a matching row: most engines order NaN
+   * above every number, yet prune by the upper bound; and Iceberg Java compares UUIDs as signed,
+   * others as unsigned.
    */
-  boolean hasSafeBounds() { return nanCount == 0 && !(column.type() instanceof Types.UUIDType); }
+  boolean hasSafeBounds() {
+    return nanCount == 0 && !(column.type() instanceof Types.UUIDType);
+  }
 
   /** Returns the statistics for the Parquet footer. */
   Statistics toFooterStatistics() {
     Statistics statistics = new Statistics().setNull_count(nullCount);
     Object lower = truncateBound(minimum, FOOTER_BOUND_LENGTH, false);
     Object upper = truncateBound(maximum, FOOTER_BOUND_LENGTH, true);
-    if (lower != null && upper != null && !(column.type() instanceof Types.FixedType fixed && fixed.length() > FOOTER_BOUND_LENGTH)) {
+    if (lower != null
+        && upper != null
+        && !(column.type() instanceof Types.FixedType fixed
+            && fixed.length() > FOOTER_BOUND_LENGTH)) {
       statistics.setMin_value(toPlainValue(lower)).setIs_min_value_exact(lower.equals(minimum));
       statistics.setMax_value(toPlainValue(upper)).setIs_max_value_exact(upper.equals(maximum));
     }
     return statistics;
   }
 
-  /** Returns the statistics for the manifest. Iceberg defines no counts or bounds inside lists and maps. */
+  /**
+   * Returns the statistics for the manifest. Iceberg defines no counts or bounds inside lists and
+   * maps.
+   */
   FileMetrics.Column toManifestStatistics() {
-    if (column.maximumRepetitionLevel() > 0) { return new FileMetrics.Column(column.fieldId(), sizeBytes, null, null, null, null, null); }
+    if (column.maximumRepetitionLevel() > 0) {
+      return new FileMetrics.Column(column.fieldId(), sizeBytes, null, null, null, null, null);
+    }
     Object lower = truncateBound(minimum, MANIFEST_BOUND_LENGTH, false);
     Object upper = truncateBound(maximum, MANIFEST_BOUND_LENGTH, true);
-    return new FileMetrics.Column(column.fieldId(), sizeBytes, entryCount, nullCount, isFloatingPoint() ? Long.valueOf(nanCount) : null,
-        Conversions.toByteBuffer(column.type(), lower), Conversions.toByteBuffer(column.type(), upper));
+    return new FileMetrics.Column(
+        column.fieldId(),
+        sizeBytes,
+        entryCount,
+        nullCount,
+        isFloatingPoint() ? Long.valueOf(nanCount) : null,
+        Conversions.toByteBuffer(column.type(), lower),
+        Conversions.toByteBuffer(column.type(), upper));
   }
 
   private @Nullable Object truncateBound(@Nullable Object bound, int length, boolean isUpper) {
-    if (!hasSafeBounds()) { return null; }
-    if (bound instanceof String text) { return isUpper ? UnicodeUtil.truncateStringMax(text, length) : UnicodeUtil.truncateStringMin(text, length); }
-    if (bound instanceof ByteBuffer bytes) { return isUpper ? BinaryUtil.truncateBinaryMax(bytes, length) : BinaryUtil.truncateBinaryMin(bytes, length); }
+    if (!hasSafeBounds()) {
+      return null;
+    }
+    if (bound instanceof String text) {
+      return isUpper
+          ? UnicodeUtil.truncateStringMax(text, length)
+          : UnicodeUtil.truncateStringMin(text, length);
+    }
+    if (bound instanceof ByteBuffer bytes) {
+      return isUpper
+          ? BinaryUtil.truncateBinaryMax(bytes, length)
+          : BinaryUtil.truncateBinaryMin(bytes, length);
+    }
     return bound;
   }
 
   /** Parquet's form of a single value equals Iceberg's, except for decimals. */
   private ByteBuffer toPlainValue(Object value) {
-    if (!(value instanceof BigDecimal decimal)) { return Conversions.toByteBuffer(column.type(), value); }
+    if (!(value instanceof BigDecimal decimal)) {
+      return Conversions.toByteBuffer(column.type(), value);
+    }
     Types.DecimalType type = (Types.DecimalType) column.type();
     return switch (column.getPhysicalType()) {
-      case INT32 -> Conversions.toByteBuffer(Types.IntegerType.get(), decimal.unscaledValue().intValueExact());
-      case INT64 -> Conversions.toByteBuffer(Types.LongType.get(), decimal.unscaledValue().longValueExact());
-      default -> ByteBuffer.wrap(org.apache.iceberg.util.DecimalUtil.toReusedFixLengthBytes(type.precision(), type.scale(), decimal, new byte[ParquetSchema.getFixedLength(type)]));
+      case INT32 ->
+          Conversions.toByteBuffer(
+              Types.IntegerType.get(), decimal.unscaledValue().intValueExact());
+      case INT64 ->
+          Conversions.toByteBuffer(Types.LongType.get(), decimal.unscaledValue().longValueExact());
+      default ->
+          ByteBuffer.wrap(
+              org.apache.iceberg.util.DecimalUtil.toReusedFixLengthBytes(
+                  type.precision(),
+                  type.scale(),
+                  decimal,
+                  new byte[ParquetSchema.getFixedLength(type)]));
     };
   }
 }

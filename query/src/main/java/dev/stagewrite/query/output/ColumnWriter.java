@@ -1,12 +1,15 @@
 package dev.stagewrite.query.output;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.apache.iceberg.types.Type;
 import org.apache.parquet.format.Encoding;
 
-/** Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until that stops paying. */
+/**
+ * Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until that
+ * stops paying.
+ */
 final class ColumnWriter {
   private static final int PAGE_ENTRY_COUNT = 14_336;
   private static final int PAGE_SIZE_BYTES = 1 << 20;
@@ -17,15 +20,18 @@ final class ColumnWriter {
   private final PageScratch scratch;
   private final ValueBuffer values;
   private final ByteSink repetitionLevels = new ByteSink();
+
   /** Empty until the page has a NULL. */
   private final ByteSink definitionLevels = new ByteSink();
+
   private int entryCount;
   private ColumnChunk chunk;
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
   ColumnWriter(LeafColumn column, PageScratch scratch) {
-    this.column = column; this.scratch = scratch;
+    this.column = column;
+    this.scratch = scratch;
     values = new ValueBuffer(column.isBinary());
     startChunk();
   }
@@ -37,19 +43,33 @@ final class ColumnWriter {
   }
 
   /** Returns the size of the chunk so far, counting what is not yet encoded at its raw size. */
-  long estimateSizeBytes() { return chunk.getStatistics().getSizeBytes() + values.getSizeBytes() + dictionary.getValues().getSizeBytes(); }
+  long estimateSizeBytes() {
+    return chunk.getStatistics().getSizeBytes()
+        + values.getSizeBytes()
+        + dictionary.getValues().getSizeBytes();
+  }
 
   long getRetainedBytes() {
-    return chunk.getStatistics().getSizeBytes() + values.getCapacityBytes() + dictionary.getCapacityBytes() + repetitionLevels.getBytes().length + definitionLevels.getBytes().length;
+    return chunk.getStatistics().getSizeBytes()
+        + values.getCapacityBytes()
+        + dictionary.getCapacityBytes()
+        + repetitionLevels.getBytes().length
+        + definitionLevels.getBytes().length;
   }
 
   /** Appends the entries of whole rows. */
   void writeEntries(VectorReader reader, Entries entries) {
     reader.readValues(entries, values);
-    if (column.maximumRepetitionLevel() > 0) { repetitionLevels.writeBytes(entries.repetitionLevels(), 0, entries.count()); }
-    if (values.getCount() < entryCount + entries.count()) { appendDefinitionLevels(entries); }
+    if (column.maximumRepetitionLevel() > 0) {
+      repetitionLevels.writeBytes(entries.repetitionLevels(), 0, entries.count());
+    }
+    if (values.getCount() < entryCount + entries.count()) {
+      appendDefinitionLevels(entries);
+    }
     entryCount += entries.count();
-    if (entryCount >= PAGE_ENTRY_COUNT || values.getSizeBytes() >= PAGE_SIZE_BYTES) { flushPage(); }
+    if (entryCount >= PAGE_ENTRY_COUNT || values.getSizeBytes() >= PAGE_SIZE_BYTES) {
+      flushPage();
+    }
   }
 
   private void appendDefinitionLevels(Entries entries) {
@@ -58,25 +78,34 @@ final class ColumnWriter {
     byte[] levels = definitionLevels.reserveBytes(end - definitionLevels.getSize());
     Arrays.fill(levels, definitionLevels.getSize(), entryCount, defined);
     for (int entry = 0; entry < entries.count(); entry++) {
-      levels[entryCount + entry] = (byte) (defined + ((entries.definitionLevels()[entry] - defined) & entries.indexes()[entry] >> 31));
+      levels[entryCount + entry] =
+          (byte)
+              (defined
+                  + ((entries.definitionLevels()[entry] - defined)
+                      & entries.indexes()[entry] >> 31));
     }
     definitionLevels.setSize(end);
   }
 
   void flushPage() {
-    if (entryCount == 0) { return; }
+    if (entryCount == 0) {
+      return;
+    }
     ByteSink page = scratch.startPage();
     writeLevels(repetitionLevels, column.maximumRepetitionLevel(), page);
     writeLevels(definitionLevels, column.maximumDefinitionLevel(), page);
     chunk.getStatistics().addCounts(entryCount, values);
-    Encoding encoding = isDictionaryOpen && writeDictionaryIds(page) ? Encoding.RLE_DICTIONARY : writeValues(page);
+    Encoding encoding =
+        isDictionaryOpen && writeDictionaryIds(page) ? Encoding.RLE_DICTIONARY : writeValues(page);
     chunk.addDataPage(page.getSize(), entryCount, encoding);
     values.clear();
     entryCount = 0;
   }
 
   private void writeLevels(ByteSink levels, int maximumLevel, ByteSink page) {
-    if (maximumLevel == 0) { return; }
+    if (maximumLevel == 0) {
+      return;
+    }
     int lengthOffset = page.getSize();
     page.writeNumber(0, 4);
     int width = Encodings.getBitWidth(maximumLevel);
@@ -85,11 +114,15 @@ final class ColumnWriter {
     } else {
       long[] numbers = scratch.reserveNumbers(entryCount);
       byte[] bytes = levels.getBytes();
-      for (int entry = 0; entry < entryCount; entry++) { numbers[entry] = bytes[entry]; }
+      for (int entry = 0; entry < entryCount; entry++) {
+        numbers[entry] = bytes[entry];
+      }
       Encodings.writeHybrid(numbers, entryCount, width, page);
       levels.setSize(0);
     }
-    ByteBuffer.wrap(page.getBytes()).order(ByteOrder.LITTLE_ENDIAN).putInt(lengthOffset, page.getSize() - lengthOffset - 4);
+    ByteBuffer.wrap(page.getBytes())
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(lengthOffset, page.getSize() - lengthOffset - 4);
   }
 
   /** Returns false, and closes the dictionary, if the page has too many new values. */
@@ -97,12 +130,14 @@ final class ColumnWriter {
     ValueBuffer distinctValues = dictionary.getValues();
     int previousCount = distinctValues.getCount();
     long seenCount = chunk.getStatistics().getEntryCount();
-    int maximumCount = switch (column.getPhysicalType()) {
-      case INT32, INT64 -> (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
-      default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
-    };
+    int maximumCount =
+        switch (column.getPhysicalType()) {
+          case INT32, INT64 -> (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
+          default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
+        };
     long[] ids = scratch.reserveNumbers(values.getCount());
-    if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES || !dictionary.encodeValues(values, ids, maximumCount)) {
+    if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES
+        || !dictionary.encodeValues(values, ids, maximumCount)) {
       dictionary.freeze(previousCount);
       isDictionaryOpen = false;
       return false;
@@ -117,13 +152,18 @@ final class ColumnWriter {
     chunk.getStatistics().addBounds(values);
     int count = values.getCount();
     org.apache.parquet.format.Type type = column.getPhysicalType();
-    if (count > 0 && (type == org.apache.parquet.format.Type.INT32 || type == org.apache.parquet.format.Type.INT64)) {
-      Encodings.writeDeltas(values.getWords(), count, type == org.apache.parquet.format.Type.INT32, page);
+    if (count > 0
+        && (type == org.apache.parquet.format.Type.INT32
+            || type == org.apache.parquet.format.Type.INT64)) {
+      Encodings.writeDeltas(
+          values.getWords(), count, type == org.apache.parquet.format.Type.INT32, page);
       return Encoding.DELTA_BINARY_PACKED;
     }
     if (count > 0 && type == org.apache.parquet.format.Type.BYTE_ARRAY) {
       long[] lengths = scratch.reserveNumbers(count);
-      for (int index = 0; index < count; index++) { lengths[index] = values.getLength(index); }
+      for (int index = 0; index < count; index++) {
+        lengths[index] = values.getLength(index);
+      }
       Encodings.writeDeltas(lengths, count, true, page);
       Encodings.writeStrings(values, false, page);
       return Encoding.DELTA_LENGTH_BYTE_ARRAY;

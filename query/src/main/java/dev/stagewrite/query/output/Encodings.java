@@ -1,6 +1,7 @@
 package dev.stagewrite.query.output;
 
 import java.util.Arrays;
+
 /** Parquet's value encodings. */
 final class Encodings {
   private static final int RUN_LENGTH = 64;
@@ -10,9 +11,14 @@ final class Encodings {
 
   private Encodings() {}
 
-  static int getBitWidth(long value) { return 64 - Long.numberOfLeadingZeros(value); }
+  static int getBitWidth(long value) {
+    return 64 - Long.numberOfLeadingZeros(value);
+  }
 
-  /** Packs {@code count} values minus {@code base}, least significant bit first, and pads the last byte. */
+  /**
+   * Packs {@code count} values minus {@code base}, least significant bit first, and pads the last
+   * byte.
+   */
   static void packBits(long[] values, int start, int count, long base, int width, ByteSink sink) {
     int length = Math.toIntExact(((long) count * width + 7) / 8);
     byte[] target = sink.reserveBytes(length);
@@ -22,8 +28,12 @@ final class Encodings {
     // Eight values fill whole bytes, so groups of eight are independent and need no branch.
     if (width <= 16) {
       for (; index + 8 <= end; index += 8, offset += width) {
-        long low = joinPair(values, index, base, width) | joinPair(values, index + 2, base, width) << 2 * width;
-        long high = joinPair(values, index + 4, base, width) | joinPair(values, index + 6, base, width) << 2 * width;
+        long low =
+            joinPair(values, index, base, width)
+                | joinPair(values, index + 2, base, width) << (2 * width);
+        long high =
+            joinPair(values, index + 4, base, width)
+                | joinPair(values, index + 6, base, width) << (2 * width);
         writePair(target, offset, low, high, 4 * width);
       }
     } else if (width <= 30) {
@@ -32,8 +42,15 @@ final class Encodings {
         long second = joinPair(values, index + 2, base, width);
         writePair(target, offset, joinPair(values, index, base, width), second, 2 * width);
         int carryBits = halfBits & 7;
-        long third = joinPair(values, index + 4, base, width) << carryBits | second >>> (2 * width - carryBits);
-        writePair(target, offset + halfBits / 8, third, joinPair(values, index + 6, base, width), 2 * width + carryBits);
+        long third =
+            joinPair(values, index + 4, base, width) << carryBits
+                | second >>> (2 * width - carryBits);
+        writePair(
+            target,
+            offset + halfBits / 8,
+            third,
+            joinPair(values, index + 6, base, width),
+            2 * width + carryBits);
       }
     }
     long word = 0;
@@ -63,14 +80,21 @@ final class Encodings {
     ByteSink.setLong(target, offset + 8, high >>> (64 - shift));
   }
 
-  /** Writes the hybrid of run-length encoding and bit packing. Runs start at multiples of 64 values. */
+  /**
+   * Writes the hybrid of run-length encoding and bit packing. Runs start at multiples of 64 values.
+   */
   static void writeHybrid(long[] values, int count, int width, ByteSink sink) {
     int packedStart = 0;
     for (int start = 0; start < count; ) {
       int end = start + 1;
-      while (end < count && values[end] == values[start]) { end++; }
+      while (end < count && values[end] == values[start]) {
+        end++;
+      }
       end = end == count ? end : end - end % RUN_LENGTH;
-      if (end == start) { start += RUN_LENGTH; continue; }
+      if (end == start) {
+        start += RUN_LENGTH;
+        continue;
+      }
       writePackedRun(values, packedStart, start - packedStart, width, sink);
       writeRepeatedRun(values[start], end - start, width, sink);
       start = end;
@@ -84,17 +108,23 @@ final class Encodings {
     sink.writeNumber(value, (width + 7) / 8);
   }
 
-  private static void writePackedRun(long[] values, int start, int count, int width, ByteSink sink) {
+  private static void writePackedRun(
+      long[] values, int start, int count, int width, ByteSink sink) {
     if (count > 0) {
       int groupCount = (count + 7) / 8;
       sink.writeVarint((long) groupCount << 1 | 1);
       int end = sink.getSize() + groupCount * width;
       packBits(values, start, count, 0, width, sink);
-      while (sink.getSize() < end) { sink.writeNumber(0, 1); }
+      while (sink.getSize() < end) {
+        sink.writeNumber(0, 1);
+      }
     }
   }
 
-  /** Writes {@code DELTA_BINARY_PACKED}. With {@code isInt32}, differences wrap at 32 bits, as readers require. */
+  /**
+   * Writes {@code DELTA_BINARY_PACKED}. With {@code isInt32}, differences wrap at 32 bits, as
+   * readers require.
+   */
   static void writeDeltas(long[] values, int count, boolean isInt32, ByteSink sink) {
     sink.writeVarint(BLOCK_LENGTH);
     sink.writeVarint(MINIBLOCK_COUNT);
@@ -111,13 +141,16 @@ final class Encodings {
       for (int miniblock = 0; miniblock * MINIBLOCK_LENGTH < length; miniblock++) {
         int width = findBitWidth(deltas, miniblock * MINIBLOCK_LENGTH, minimum);
         sink.getBytes()[widthsOffset + miniblock] = (byte) width;
-        if (width > 0) { packBits(deltas, miniblock * MINIBLOCK_LENGTH, MINIBLOCK_LENGTH, minimum, width, sink); }
+        if (width > 0) {
+          packBits(deltas, miniblock * MINIBLOCK_LENGTH, MINIBLOCK_LENGTH, minimum, width, sink);
+        }
       }
     }
   }
 
   /** Returns the smallest of the differences. */
-  private static long computeDeltas(long[] values, int start, int length, int unusedBits, long[] deltas) {
+  private static long computeDeltas(
+      long[] values, int start, int length, int unusedBits, long[] deltas) {
     long minimum = Long.MAX_VALUE;
     for (int index = 0; index < length; index++) {
       long delta = (values[start + index] - values[start + index - 1]) << unusedBits >> unusedBits;
@@ -129,7 +162,9 @@ final class Encodings {
 
   private static int findBitWidth(long[] deltas, int start, long minimum) {
     long bits = 0;
-    for (int index = start; index < start + MINIBLOCK_LENGTH; index++) { bits |= deltas[index] - minimum; }
+    for (int index = start; index < start + MINIBLOCK_LENGTH; index++) {
+      bits |= deltas[index] - minimum;
+    }
     return getBitWidth(bits);
   }
 
@@ -138,7 +173,10 @@ final class Encodings {
     byte[] target = sink.reserveBytes(Math.toIntExact(values.getSizeBytes()));
     int offset = sink.getSize();
     for (int index = 0; index < values.getCount(); index++) {
-      if (hasLengths) { ByteSink.setLong(target, offset, values.getLength(index)); offset += 4; }
+      if (hasLengths) {
+        ByteSink.setLong(target, offset, values.getLength(index));
+        offset += 4;
+      }
       offset = values.copyString(index, target, offset);
     }
     sink.setSize(offset);
@@ -155,6 +193,8 @@ final class Encodings {
   }
 
   private static void writeNumbers(ValueBuffer values, int widthBytes, ByteSink sink) {
-    for (int index = 0; index < values.getCount(); index++) { sink.writeNumber(values.getWords()[index], widthBytes); }
+    for (int index = 0; index < values.getCount(); index++) {
+      sink.writeNumber(values.getWords()[index], widthBytes);
+    }
   }
 }

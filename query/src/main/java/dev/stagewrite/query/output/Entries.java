@@ -1,6 +1,7 @@
 package dev.stagewrite.query.output;
 
 import java.util.Arrays;
+
 /**
  * The entries that selected rows have at one depth of a column: for each, its index in the vector
  * and its Parquet repetition and definition level. Immutable.
@@ -9,11 +10,14 @@ import java.util.Arrays;
  * @param isDense true if the indexes are consecutive and none is negative
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared; lists would box every value.
-record Entries(int count, int[] indexes, byte[] repetitionLevels, byte[] definitionLevels, boolean isDense) {
+record Entries(
+    int count, int[] indexes, byte[] repetitionLevels, byte[] definitionLevels, boolean isDense) {
   /** Selects {@code count} consecutive rows. */
   static Entries ofRange(int firstRow, int count) {
     int[] rows = new int[count];
-    for (int index = 0; index < count; index++) { rows[index] = firstRow + index; }
+    for (int index = 0; index < count; index++) {
+      rows[index] = firstRow + index;
+    }
     return new Entries(count, rows, new byte[count], new byte[count], true);
   }
 
@@ -22,8 +26,8 @@ record Entries(int count, int[] indexes, byte[] repetitionLevels, byte[] definit
   }
 
   /**
-   * Ends the entries whose bit in {@code validity} is clear, at {@code definitionLevel}. The level of an entry
-   * that has not ended is left unset, since it follows from the column.
+   * Ends the entries whose bit in {@code validity} is clear, at {@code definitionLevel}. The level
+   * of an entry that has not ended is left unset, since it follows from the column.
    */
   Entries removeNulls(long[] validity, int definitionLevel) {
     int[] remaining = indexes.clone();
@@ -38,10 +42,14 @@ record Entries(int count, int[] indexes, byte[] repetitionLevels, byte[] definit
     return new Entries(count, remaining, repetitionLevels, levels, false);
   }
 
-  /** Replaces each list by its elements. {@code ranges} holds the offset and length of each list. */
+  /**
+   * Replaces each list by its elements. {@code ranges} holds the offset and length of each list.
+   */
   Entries expandLists(long[] ranges, int repetitionLevel, int emptyDefinitionLevel) {
     int total = 0;
-    for (int index : indexes) { total = Math.addExact(total, index < 0 ? 1 : Math.max(1, (int) ranges[2 * index + 1])); }
+    for (int index : indexes) {
+      total = Math.addExact(total, index < 0 ? 1 : Math.max(1, (int) ranges[2 * index + 1]));
+    }
     Entries elements = ofRows(new int[total]);
     Arrays.fill(elements.repetitionLevels, (byte) repetitionLevel);
     int position = 0;
@@ -50,10 +58,13 @@ record Entries(int count, int[] indexes, byte[] repetitionLevels, byte[] definit
       int length = index < 0 ? 0 : (int) ranges[2 * index + 1];
       elements.repetitionLevels[position] = repetitionLevels[entry];
       if (length == 0) {
-        elements.definitionLevels[position] = index < 0 ? definitionLevels[entry] : (byte) emptyDefinitionLevel;
+        elements.definitionLevels[position] =
+            index < 0 ? definitionLevels[entry] : (byte) emptyDefinitionLevel;
         elements.indexes[position++] = -1;
       }
-      for (int element = 0; element < length; element++) { elements.indexes[position++] = (int) ranges[2 * index] + element; }
+      for (int element = 0; element < length; element++) {
+        elements.indexes[position++] = (int) ranges[2 * index] + element;
+      }
     }
     return elements;
   }

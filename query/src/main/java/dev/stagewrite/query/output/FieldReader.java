@@ -1,21 +1,25 @@
 package dev.stagewrite.query.output;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.stagewrite.core.StagewriteException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.function.IntFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.stagewrite.core.StagewriteException;
+import java.util.function.IntFunction;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
-/** Reads one field of the table from the vectors of a result, and splits nested values into leaf columns. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one field of the table from the vectors of a result, and splits nested values into leaf
+ * columns.
+ */
 final class FieldReader {
   private final Types.NestedField field;
   private final String name;
@@ -35,38 +39,88 @@ final class FieldReader {
   }
 
   /** A null {@code source} is a field that the result lacks, or whose type is NULL. */
-  private FieldReader(ParquetSchema schema, Types.NestedField field, String name, @Nullable DuckDbType source, int sourceIndex, int repetitionLevel, int nullDefinitionLevel) {
-    this.field = field; this.name = name; this.source = source; this.sourceIndex = sourceIndex;
-    this.repetitionLevel = repetitionLevel; this.nullDefinitionLevel = nullDefinitionLevel;
+  private FieldReader(
+      ParquetSchema schema,
+      Types.NestedField field,
+      String name,
+      @Nullable DuckDbType source,
+      int sourceIndex,
+      int repetitionLevel,
+      int nullDefinitionLevel) {
+    this.field = field;
+    this.name = name;
+    this.source = source;
+    this.sourceIndex = sourceIndex;
+    this.repetitionLevel = repetitionLevel;
+    this.nullDefinitionLevel = nullDefinitionLevel;
     Type type = field.type();
     if (source != null && !canStore(type, source)) {
-      throw StagewriteException.ofInvalidInput("Column '%s' has type %s; expected a type that converts to %s without loss", name,
-          source.fields().isEmpty() ? OutputTypes.toPrimitiveType(name, source) : source.name().toLowerCase(Locale.ROOT), type);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' has type %s; expected a type that converts to %s without loss",
+          name,
+          source.fields().isEmpty()
+              ? OutputTypes.toPrimitiveType(name, source)
+              : source.name().toLowerCase(Locale.ROOT),
+          type);
     }
     int step = type.isStructType() ? 0 : 1;
-    leaf = type.isPrimitiveType() ? new VectorReader(schema.getLeaf(field.fieldId()), source) : null;
-    children = type.isPrimitiveType() ? List.of()
-        : matchFields(schema, type.asNestedType().fields(), name + ".", source == null ? List.of() : source.fields(), repetitionLevel + step, getDefinitionLevel() + step);
+    leaf =
+        type.isPrimitiveType() ? new VectorReader(schema.getLeaf(field.fieldId()), source) : null;
+    children =
+        type.isPrimitiveType()
+            ? List.of()
+            : matchFields(
+                schema,
+                type.asNestedType().fields(),
+                name + ".",
+                source == null ? List.of() : source.fields(),
+                repetitionLevel + step,
+                getDefinitionLevel() + step);
   }
 
-  /** Matches the columns of a result to the table's by name, ignoring case. A column that the result lacks is NULL. */
-  static List<FieldReader> matchColumns(ParquetSchema schema, List<Types.NestedField> fields, List<DuckDbType.Field> columns) {
+  /**
+   * Matches the columns of a result to the table's by name, ignoring case. A column that the result
+   * lacks is NULL.
+   */
+  static List<FieldReader> matchColumns(
+      ParquetSchema schema, List<Types.NestedField> fields, List<DuckDbType.Field> columns) {
     return matchFields(schema, fields, "", columns, 0, 0);
   }
 
-  private static List<FieldReader> matchFields(ParquetSchema schema, List<Types.NestedField> fields, String prefix, List<DuckDbType.Field> sources, int repetitionLevel, int definitionLevel) {
+  private static List<FieldReader> matchFields(
+      ParquetSchema schema,
+      List<Types.NestedField> fields,
+      String prefix,
+      List<DuckDbType.Field> sources,
+      int repetitionLevel,
+      int definitionLevel) {
     OutputTypes.checkDistinctNames(prefix, sources);
     Map<String, Integer> unmatched = new LinkedHashMap<>();
-    sources.forEach(source -> unmatched.put(source.name().toLowerCase(Locale.ROOT), unmatched.size()));
+    sources.forEach(
+        source -> unmatched.put(source.name().toLowerCase(Locale.ROOT), unmatched.size()));
     List<FieldReader> readers = new ArrayList<>();
     for (Types.NestedField field : fields) {
-      int index = Objects.requireNonNullElse(unmatched.remove(field.name().toLowerCase(Locale.ROOT)), -1);
-      DuckDbType source = index < 0 || sources.get(index).type().name().equals("NULL") ? null : sources.get(index).type();
-      readers.add(new FieldReader(schema, field, prefix + field.name(), source, index, repetitionLevel, definitionLevel));
+      int index =
+          Objects.requireNonNullElse(unmatched.remove(field.name().toLowerCase(Locale.ROOT)), -1);
+      DuckDbType source =
+          index < 0 || sources.get(index).type().name().equals("NULL")
+              ? null
+              : sources.get(index).type();
+      readers.add(
+          new FieldReader(
+              schema,
+              field,
+              prefix + field.name(),
+              source,
+              index,
+              repetitionLevel,
+              definitionLevel));
     }
     if (!unmatched.isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Column '%s' is not in the job's schema; expected one of %s",
-          prefix + sources.get(unmatched.values().iterator().next()).name(), fields.stream().map(Types.NestedField::name).toList());
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' is not in the job's schema; expected one of %s",
+          prefix + sources.get(unmatched.values().iterator().next()).name(),
+          fields.stream().map(Types.NestedField::name).toList());
     }
     return readers;
   }
@@ -77,13 +131,21 @@ final class FieldReader {
       case "MAP" -> type.isMapType();
       case "LIST", "ARRAY" -> type.isListType();
       case "BLOB" -> type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
-      default -> type.isPrimitiveType() && TypeUtil.isPromotionAllowed(OutputTypes.toPrimitiveType(name, source), type.asPrimitiveType());
+      default ->
+          type.isPrimitiveType()
+              && TypeUtil.isPromotionAllowed(
+                  OutputTypes.toPrimitiveType(name, source), type.asPrimitiveType());
     };
   }
 
-  private int getDefinitionLevel() { return nullDefinitionLevel + (field.isOptional() ? 1 : 0); }
+  private int getDefinitionLevel() {
+    return nullDefinitionLevel + (field.isOptional() ? 1 : 0);
+  }
 
-  /** Binds this field to its vector among {@code vectors}, and returns the size of its values in bytes. */
+  /**
+   * Binds this field to its vector among {@code vectors}, and returns the size of its values in
+   * bytes.
+   */
   long loadVector(IntFunction<ByteBuffer> vectors, int count) {
     if (source == null || count == 0) {
       validity = new long[(count + 63) / 64];
@@ -94,22 +156,35 @@ final class FieldReader {
     if (NativeFunction.VECTOR_GET_VALIDITY.call(vector, (long) count) instanceof ByteBuffer mask) {
       validity = readLongs(mask, (count + 63) / 64);
     }
-    if (leaf != null) { return leaf.loadVector(vector, count, validity); }
-    if (field.type().isStructType()) { return loadVectors(children, getStructFields(vector), count); }
+    if (leaf != null) {
+      return leaf.loadVector(vector, count, validity);
+    }
+    if (field.type().isStructType()) {
+      return loadVectors(children, getStructFields(vector), count);
+    }
     if (source.name().equals("ARRAY")) {
       int length = source.parameters().get(0);
       listRanges = new long[2 * count];
       Arrays.setAll(listRanges, index -> index % 2 == 0 ? (long) index / 2 * length : length);
-      return loadVectors(children, index -> NativeFunction.ARRAY_VECTOR_GET_CHILD.callForBuffer(vector), Math.multiplyExact(count, length));
+      return loadVectors(
+          children,
+          index -> NativeFunction.ARRAY_VECTOR_GET_CHILD.callForBuffer(vector),
+          Math.multiplyExact(count, length));
     }
-    listRanges = readLongs(NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, 16L * count), 2 * count);
+    listRanges =
+        readLongs(NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, 16L * count), 2 * count);
     ByteBuffer elements = NativeFunction.LIST_VECTOR_GET_CHILD.callForBuffer(vector);
-    return loadVectors(children, field.type().isMapType() ? getStructFields(elements) : index -> elements, Math.toIntExact(NativeFunction.LIST_VECTOR_GET_SIZE.callForLong(vector)));
+    return loadVectors(
+        children,
+        field.type().isMapType() ? getStructFields(elements) : index -> elements,
+        Math.toIntExact(NativeFunction.LIST_VECTOR_GET_SIZE.callForLong(vector)));
   }
 
   static long loadVectors(List<FieldReader> readers, IntFunction<ByteBuffer> vectors, int count) {
     long sizeBytes = 0;
-    for (FieldReader reader : readers) { sizeBytes += reader.loadVector(vectors, count); }
+    for (FieldReader reader : readers) {
+      sizeBytes += reader.loadVector(vectors, count);
+    }
     return sizeBytes;
   }
 
@@ -127,14 +202,23 @@ final class FieldReader {
   void readLeaves(Entries parent, LeafConsumer consumer) {
     Entries entries = validity == null ? parent : parent.removeNulls(validity, nullDefinitionLevel);
     if (field.isRequired() && !Arrays.equals(entries.indexes(), parent.indexes())) {
-      throw StagewriteException.ofInvalidInput("Column '%s' is required, but has a NULL value", name);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' is required, but has a NULL value", name);
     }
-    if (leaf != null) { consumer.acceptLeaf(leaf, entries); return; }
-    if (!field.type().isStructType()) { entries = entries.expandLists(listRanges, repetitionLevel + 1, getDefinitionLevel()); }
-    for (FieldReader child : children) { child.readLeaves(entries, consumer); }
+    if (leaf != null) {
+      consumer.acceptLeaf(leaf, entries);
+      return;
+    }
+    if (!field.type().isStructType()) {
+      entries = entries.expandLists(listRanges, repetitionLevel + 1, getDefinitionLevel());
+    }
+    for (FieldReader child : children) {
+      child.readLeaves(entries, consumer);
+    }
   }
 
   boolean containsField(int fieldId) {
-    return field.fieldId() == fieldId || children.stream().anyMatch(child -> child.containsField(fieldId));
+    return field.fieldId() == fieldId
+        || children.stream().anyMatch(child -> child.containsField(fieldId));
   }
 }

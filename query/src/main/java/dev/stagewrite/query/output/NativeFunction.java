@@ -1,22 +1,23 @@
 package dev.stagewrite.query.output;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import dev.stagewrite.core.ErrorCode;
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stagewrite.core.StagewriteException;
 import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import org.duckdb.DuckDBBindings;
 import org.duckdb.DuckDBChunkedResult;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of DuckDB's C API that read a result. The JDBC driver binds them, but its public
@@ -24,10 +25,21 @@ import org.duckdb.DuckDBChunkedResult;
  * is the only class that depends on the driver's internals.
  */
 enum NativeFunction {
-  FETCH_CHUNK, RESULT_ERROR, DESTROY_DATA_CHUNK, DATA_CHUNK_GET_SIZE, DATA_CHUNK_GET_VECTOR,
-  VECTOR_GET_DATA, VECTOR_GET_VALIDITY, VECTOR_GET_COLUMN_TYPE, DESTROY_LOGICAL_TYPE,
-  LIST_VECTOR_GET_CHILD, LIST_VECTOR_GET_SIZE, ARRAY_VECTOR_GET_CHILD, STRUCT_VECTOR_GET_CHILD,
-  ENUM_DICTIONARY_SIZE, ENUM_DICTIONARY_VALUE;
+  FETCH_CHUNK,
+  RESULT_ERROR,
+  DESTROY_DATA_CHUNK,
+  DATA_CHUNK_GET_SIZE,
+  DATA_CHUNK_GET_VECTOR,
+  VECTOR_GET_DATA,
+  VECTOR_GET_VALIDITY,
+  VECTOR_GET_COLUMN_TYPE,
+  DESTROY_LOGICAL_TYPE,
+  LIST_VECTOR_GET_CHILD,
+  LIST_VECTOR_GET_SIZE,
+  ARRAY_VECTOR_GET_CHILD,
+  STRUCT_VECTOR_GET_CHILD,
+  ENUM_DICTIONARY_SIZE,
+  ENUM_DICTIONARY_VALUE;
 
   private static final Map<String, Method> METHODS = new HashMap<>();
   private static final Field RESULT_POINTER;
@@ -45,8 +57,11 @@ enum NativeFunction {
       Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
       Field instance = unsafeClass.getDeclaredField("theUnsafe");
       instance.setAccessible(true);
-      MethodType signature = MethodType.methodType(void.class, Object.class, long.class, Object.class, long.class, long.class);
-      MethodHandle copyMemory = MethodHandles.lookup().findVirtual(unsafeClass, "copyMemory", signature);
+      MethodType signature =
+          MethodType.methodType(
+              void.class, Object.class, long.class, Object.class, long.class, long.class);
+      MethodHandle copyMemory =
+          MethodHandles.lookup().findVirtual(unsafeClass, "copyMemory", signature);
       COPY_MEMORY = MethodHandles.insertArguments(copyMemory, 0, instance.get(null), null);
       BYTE_ARRAY_OFFSET = unsafeClass.getField("ARRAY_BYTE_BASE_OFFSET").getInt(null);
     } catch (ReflectiveOperationException e) {
@@ -61,25 +76,35 @@ enum NativeFunction {
     try {
       return requireNonNull(METHODS.get(functionName), functionName).invoke(null, arguments);
     } catch (ReflectiveOperationException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, functionName + " failed: " + e.getCause(), e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE, functionName + " failed: " + e.getCause(), e);
     }
   }
 
-  long callForLong(Object... arguments) { return (Long) requireNonNull(call(arguments), functionName); }
+  long callForLong(Object... arguments) {
+    return (Long) requireNonNull(call(arguments), functionName);
+  }
 
   ByteBuffer callForBuffer(Object... arguments) {
-    return ((ByteBuffer) requireNonNull(call(arguments), functionName)).order(ByteOrder.LITTLE_ENDIAN);
+    return ((ByteBuffer) requireNonNull(call(arguments), functionName))
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   static ByteBuffer getResultPointer(DuckDBChunkedResult result) {
-    try { return (ByteBuffer) RESULT_POINTER.get(result); }
-    catch (IllegalAccessException e) { throw new LinkageError("Cannot access DuckDB's result", e); }
+    try {
+      return (ByteBuffer) RESULT_POINTER.get(result);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot access DuckDB's result", e);
+    }
   }
 
   /** Copies {@code length} bytes of a string that DuckDB stores outside its vector. */
   static void copyMemory(long address, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, target.length);
-    try { COPY_MEMORY.invokeExact(address, (Object) target, BYTE_ARRAY_OFFSET + offset, (long) length); }
-    catch (Throwable e) { throw new IllegalStateException("Cannot copy " + length + " bytes", e); }
+    try {
+      COPY_MEMORY.invokeExact(address, (Object) target, BYTE_ARRAY_OFFSET + offset, (long) length);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot copy " + length + " bytes", e);
+    }
   }
 }

@@ -1,13 +1,16 @@
 package dev.stagewrite.query.output;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Objects;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** The buffers and the zstd context with which one thread encodes pages. Instances are pooled, since a tiny batch cannot amortize them. */
+/**
+ * The buffers and the zstd context with which one thread encodes pages. Instances are pooled, since
+ * a tiny batch cannot amortize them.
+ */
 final class PageScratch implements AutoCloseable {
   private static final int MAXIMUM_POOLED_BYTES = 16 << 20;
   private static final Deque<PageScratch> POOL = new ConcurrentLinkedDeque<>();
@@ -21,14 +24,21 @@ final class PageScratch implements AutoCloseable {
 
   private PageScratch() {}
 
-  static PageScratch acquireScratch() { return Objects.requireNonNullElseGet(POOL.pollFirst(), PageScratch::new); }
+  static PageScratch acquireScratch() {
+    return Objects.requireNonNullElseGet(POOL.pollFirst(), PageScratch::new);
+  }
 
   /** Returns the emptied buffer of the page's uncompressed content. */
-  ByteSink startPage() { page.setSize(0); return page; }
+  ByteSink startPage() {
+    page.setSize(0);
+    return page;
+  }
 
   /** Returns an array of at least {@code count} elements, valid until the next call. */
   long[] reserveNumbers(int count) {
-    if (numbers.length < count) { numbers = new long[Math.max(count, 2 * numbers.length)]; }
+    if (numbers.length < count) {
+      numbers = new long[Math.max(count, 2 * numbers.length)];
+    }
     return numbers;
   }
 
@@ -40,12 +50,21 @@ final class PageScratch implements AutoCloseable {
       output = ByteBuffer.allocateDirect(Math.toIntExact(Zstd.compressBound(input.capacity())));
     }
     input.put(0, page.getBytes(), 0, size);
-    byte[] frame = new byte[context.setLevel(level).compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
+    byte[] frame =
+        new byte
+            [context
+                .setLevel(level)
+                .compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
     output.get(0, frame);
     return frame;
   }
 
-  @Override public void close() {
-    if (input.capacity() + 8L * numbers.length <= MAXIMUM_POOLED_BYTES) { POOL.addFirst(this); } else { context.close(); }
+  @Override
+  public void close() {
+    if (input.capacity() + 8L * numbers.length <= MAXIMUM_POOLED_BYTES) {
+      POOL.addFirst(this);
+    } else {
+      context.close();
+    }
   }
 }

@@ -1,21 +1,23 @@
 package dev.stagewrite.query.output;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.ErrorCode;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import org.apache.iceberg.PartitionSpec;
-import java.nio.file.Path;
-import org.apache.iceberg.Schema;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+
 /**
- * Stages Parquet files that another program wrote. Their rows are encoded again, so the staged files have the
- * table's field ids, types, partitioning and statistics, whatever the originals declare.
+ * Stages Parquet files that another program wrote. Their rows are encoded again, so the staged
+ * files have the table's field ids, types, partitioning and statistics, whatever the originals
+ * declare.
  */
 public final class ParquetImporter {
   private static final int MAXIMUM_DECIMAL_PRECISION = 38;
@@ -27,25 +29,47 @@ public final class ParquetImporter {
     return scanFile(engine, file, sql -> OutputTypes.toSchema(engine, sql));
   }
 
-  /** Writes the rows of local Parquet files to {@code attempt}. Columns are matched by name; a file that does not fit the schema of {@code spec} is refused. */
-  public static void stageFiles(Engine engine, List<Path> files, PartitionSpec spec, Attempt attempt) {
+  /**
+   * Writes the rows of local Parquet files to {@code attempt}. Columns are matched by name; a file
+   * that does not fit the schema of {@code spec} is refused.
+   */
+  public static void stageFiles(
+      Engine engine, List<Path> files, PartitionSpec spec, Attempt attempt) {
     for (Path file : files) {
-      scanFile(engine, file, sql -> { ResultWriter.writeResult(engine, sql, spec, attempt); return file; });
+      scanFile(
+          engine,
+          file,
+          sql -> {
+            ResultWriter.writeResult(engine, sql, spec, attempt);
+            return file;
+          });
     }
   }
 
-  /** Applies {@code action} to a query of the file's rows. The engine reads only its own directory, so the file is copied there. */
+  /**
+   * Applies {@code action} to a query of the file's rows. The engine reads only its own directory,
+   * so the file is copied there.
+   */
   private static <T> T scanFile(Engine engine, Path file, Function<String, T> action) {
-    if (!Files.isRegularFile(file)) { throw StagewriteException.ofInvalidInput("%s does not exist or is not a regular file", file); }
+    if (!Files.isRegularFile(file)) {
+      throw StagewriteException.ofInvalidInput("%s does not exist or is not a regular file", file);
+    }
     Path copy = engine.getDirectory().resolve("import-" + UUID.randomUUID() + ".parquet");
     try {
       Files.copy(file, copy);
       checkPrecisions(engine, copy);
-      return action.apply("SELECT * FROM read_parquet(" + Sql.quoteLiteral(copy) + ", hive_partitioning = false)");
+      return action.apply(
+          "SELECT * FROM read_parquet(" + Sql.quoteLiteral(copy) + ", hive_partitioning = false)");
     } catch (IOException e) {
       throw new StagewriteException(ErrorCode.FAILURE, "Cannot copy " + file + ": " + e, e);
     } catch (StagewriteException e) {
-      throw new StagewriteException(e.getCode(), "Cannot import " + file + ": " + StagewriteException.describeFailure(e).replace(copy.toString(), file.toString()), e);
+      throw new StagewriteException(
+          e.getCode(),
+          "Cannot import "
+              + file
+              + ": "
+              + StagewriteException.describeFailure(e).replace(copy.toString(), file.toString()),
+          e);
     } finally {
       Engine.deleteRecursively(copy);
     }
@@ -53,9 +77,17 @@ public final class ParquetImporter {
 
   /** DuckDB would read a wider decimal as DOUBLE, and lose digits. */
   private static void checkPrecisions(Engine engine, Path file) {
-    List<String> columns = engine.query("SELECT name FROM parquet_schema(" + Sql.quoteLiteral(file) + ") WHERE \"precision\" > " + MAXIMUM_DECIMAL_PRECISION, row -> row.getString(1));
+    List<String> columns =
+        engine.query(
+            "SELECT name FROM parquet_schema("
+                + Sql.quoteLiteral(file)
+                + ") WHERE \"precision\" > "
+                + MAXIMUM_DECIMAL_PRECISION,
+            row -> row.getString(1));
     if (!columns.isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Column '%s' is a decimal of more than %d digits, which Iceberg cannot store", columns.get(0), MAXIMUM_DECIMAL_PRECISION);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' is a decimal of more than %d digits, which Iceberg cannot store",
+          columns.get(0), MAXIMUM_DECIMAL_PRECISION);
     }
   }
 }

@@ -1,16 +1,17 @@
 package dev.stagewrite.query.output;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.StagewriteException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.Schema;
-import dev.stagewrite.core.StagewriteException;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
-import java.util.UUID;
-import static java.util.Objects.requireNonNull;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
@@ -27,7 +28,9 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
 
-/** The Parquet schema of an Iceberg schema, as appendix A of the Iceberg specification defines it. */
+/**
+ * The Parquet schema of an Iceberg schema, as appendix A of the Iceberg specification defines it.
+ */
 final class ParquetSchema {
   private final Schema schema;
   private final List<SchemaElement> elements = new ArrayList<>();
@@ -39,26 +42,50 @@ final class ParquetSchema {
     schema.columns().forEach(field -> addField(field, List.of(), 0, 0));
   }
 
-  List<SchemaElement> getElements() { return elements; }
+  List<SchemaElement> getElements() {
+    return elements;
+  }
 
-  Collection<LeafColumn> getLeaves() { return leaves.values(); }
+  Collection<LeafColumn> getLeaves() {
+    return leaves.values();
+  }
 
-  LeafColumn getLeaf(int fieldId) { return requireNonNull(leaves.get(fieldId)); }
+  LeafColumn getLeaf(int fieldId) {
+    return requireNonNull(leaves.get(fieldId));
+  }
 
-  private void addField(Types.NestedField field, List<String> parentPath, int repetitionLevel, int parentDefinitionLevel) {
+  private void addField(
+      Types.NestedField field,
+      List<String> parentPath,
+      int repetitionLevel,
+      int parentDefinitionLevel) {
     int definitionLevel = parentDefinitionLevel + (field.isOptional() ? 1 : 0);
     String name = schema.findColumnName(field.fieldId());
     if (definitionLevel >= Byte.MAX_VALUE) {
-      throw StagewriteException.ofInvalidInput("Column '%s' is nested too deeply: its definition level is %d, and the limit is 126", name, definitionLevel);
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' is nested too deeply: its definition level is %d, and the limit is 126",
+          name, definitionLevel);
     }
     List<String> path = new ArrayList<>(parentPath);
     path.add(field.name());
-    SchemaElement element = new SchemaElement(field.name()).setField_id(field.fieldId())
-        .setRepetition_type(field.isOptional() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+    SchemaElement element =
+        new SchemaElement(field.name())
+            .setField_id(field.fieldId())
+            .setRepetition_type(
+                field.isOptional() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
     elements.add(element);
     if (field.type().isPrimitiveType()) {
       annotatePrimitive(element, field.type());
-      leaves.put(field.fieldId(), new LeafColumn(leaves.size(), field.fieldId(), name, path, field.type(), repetitionLevel, definitionLevel));
+      leaves.put(
+          field.fieldId(),
+          new LeafColumn(
+              leaves.size(),
+              field.fieldId(),
+              name,
+              path,
+              field.type(),
+              repetitionLevel,
+              definitionLevel));
       return;
     }
     List<Types.NestedField> children = field.type().asNestedType().fields();
@@ -68,29 +95,50 @@ final class ParquetSchema {
       return;
     }
     boolean isList = field.type().isListType();
-    element.setNum_children(1).setConverted_type(isList ? ConvertedType.LIST : ConvertedType.MAP)
+    element
+        .setNum_children(1)
+        .setConverted_type(isList ? ConvertedType.LIST : ConvertedType.MAP)
         .setLogicalType(isList ? LogicalType.LIST(new ListType()) : LogicalType.MAP(new MapType()));
     String groupName = isList ? "list" : "key_value";
     path.add(groupName);
-    elements.add(new SchemaElement(groupName).setRepetition_type(FieldRepetitionType.REPEATED).setNum_children(children.size()));
+    elements.add(
+        new SchemaElement(groupName)
+            .setRepetition_type(FieldRepetitionType.REPEATED)
+            .setNum_children(children.size()));
     children.forEach(child -> addField(child, path, repetitionLevel + 1, definitionLevel + 1));
   }
 
   private static void annotatePrimitive(SchemaElement element, org.apache.iceberg.types.Type type) {
     element.setType(toPhysicalType(type));
-    if (element.getType() == Type.FIXED_LEN_BYTE_ARRAY) { element.setType_length(getFixedLength(type)); }
+    if (element.getType() == Type.FIXED_LEN_BYTE_ARRAY) {
+      element.setType_length(getFixedLength(type));
+    }
     TimeUnit microseconds = TimeUnit.MICROS(new MicroSeconds());
     if (type instanceof Types.DecimalType decimal) {
-      element.setConverted_type(ConvertedType.DECIMAL).setPrecision(decimal.precision()).setScale(decimal.scale())
-          .setLogicalType(LogicalType.DECIMAL(new DecimalType(decimal.scale(), decimal.precision())));
+      element
+          .setConverted_type(ConvertedType.DECIMAL)
+          .setPrecision(decimal.precision())
+          .setScale(decimal.scale())
+          .setLogicalType(
+              LogicalType.DECIMAL(new DecimalType(decimal.scale(), decimal.precision())));
     } else if (type instanceof Types.TimestampType timestamp) {
-      element.setConverted_type(ConvertedType.TIMESTAMP_MICROS).setLogicalType(LogicalType.TIMESTAMP(new TimestampType(timestamp.shouldAdjustToUTC(), microseconds)));
+      element
+          .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+          .setLogicalType(
+              LogicalType.TIMESTAMP(
+                  new TimestampType(timestamp.shouldAdjustToUTC(), microseconds)));
     } else if (type instanceof Types.TimeType) {
-      element.setConverted_type(ConvertedType.TIME_MICROS).setLogicalType(LogicalType.TIME(new TimeType(false, microseconds)));
+      element
+          .setConverted_type(ConvertedType.TIME_MICROS)
+          .setLogicalType(LogicalType.TIME(new TimeType(false, microseconds)));
     } else if (type instanceof Types.DateType) {
-      element.setConverted_type(ConvertedType.DATE).setLogicalType(LogicalType.DATE(new DateType()));
+      element
+          .setConverted_type(ConvertedType.DATE)
+          .setLogicalType(LogicalType.DATE(new DateType()));
     } else if (type instanceof Types.StringType) {
-      element.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()));
+      element
+          .setConverted_type(ConvertedType.UTF8)
+          .setLogicalType(LogicalType.STRING(new StringType()));
     } else if (type instanceof Types.UUIDType) {
       element.setLogicalType(LogicalType.UUID(new UUIDType()));
     }
@@ -107,15 +155,21 @@ final class ParquetSchema {
       case UUID, FIXED -> Type.FIXED_LEN_BYTE_ARRAY;
       case DECIMAL -> {
         int precision = ((Types.DecimalType) type).precision();
-        yield precision <= 9 ? Type.INT32 : precision <= 18 ? Type.INT64 : Type.FIXED_LEN_BYTE_ARRAY;
+        yield precision <= 9
+            ? Type.INT32
+            : precision <= 18 ? Type.INT64 : Type.FIXED_LEN_BYTE_ARRAY;
       }
-      default -> throw StagewriteException.ofInvalidInput("Iceberg type %s is not part of format version 2", type);
+      default ->
+          throw StagewriteException.ofInvalidInput(
+              "Iceberg type %s is not part of format version 2", type);
     };
   }
 
   /** Returns the length of a type that is stored as {@code FIXED_LEN_BYTE_ARRAY}. */
   static int getFixedLength(org.apache.iceberg.types.Type type) {
-    if (type instanceof Types.DecimalType decimal) { return TypeUtil.decimalRequiredBytes(decimal.precision()); }
+    if (type instanceof Types.DecimalType decimal) {
+      return TypeUtil.decimalRequiredBytes(decimal.precision());
+    }
     return type instanceof Types.FixedType fixed ? fixed.length() : 16;
   }
 }

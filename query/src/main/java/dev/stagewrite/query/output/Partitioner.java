@@ -1,13 +1,13 @@
 package dev.stagewrite.query.output;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import org.apache.iceberg.types.Conversions;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.PartitionSpec;
 import java.util.function.BiConsumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
+import org.jspecify.annotations.Nullable;
 
 /** Groups the rows of a chunk by partition. */
 final class Partitioner {
@@ -16,7 +16,10 @@ final class Partitioner {
 
   Partitioner(PartitionSpec spec, ParquetSchema schema, List<FieldReader> readers) {
     this.spec = spec;
-    fields = spec.fields().stream().map(field -> new PartitionFieldReader(field, schema, readers)).toList();
+    fields =
+        spec.fields().stream()
+            .map(field -> new PartitionFieldReader(field, schema, readers))
+            .toList();
   }
 
   /** Passes each partition that occurs in {@code rows}, with its rows in their order. */
@@ -32,30 +35,40 @@ final class Partitioner {
         groupCount = refineGroups(groupIds, column.codes());
       }
     }
-    if (groupIds == null || groupCount == 1) { consumer.accept(getPartition(columns, 0), rows); return; }
+    if (groupIds == null || groupCount == 1) {
+      consumer.accept(getPartition(columns, 0), rows);
+      return;
+    }
     int[] sizes = new int[groupCount];
-    for (long groupId : groupIds) { sizes[(int) groupId]++; }
+    for (long groupId : groupIds) {
+      sizes[(int) groupId]++;
+    }
     int[][] groups = new int[groupCount][];
     Arrays.setAll(groups, groupId -> new int[sizes[groupId]]);
     for (int row = groupIds.length - 1; row >= 0; row--) {
       int groupId = (int) groupIds[row];
       groups[groupId][--sizes[groupId]] = rows.indexes()[row];
     }
-    for (int[] group : groups) { consumer.accept(getPartition(columns, group[0] - rows.indexes()[0]), Entries.ofRows(group)); }
+    for (int[] group : groups) {
+      consumer.accept(getPartition(columns, group[0] - rows.indexes()[0]), Entries.ofRows(group));
+    }
   }
 
   /** Splits the groups by {@code codes}, and returns their new count. */
   private static int refineGroups(long[] groupIds, int[] codes) {
     ValueBuffer pairs = new ValueBuffer(false);
     long[] words = pairs.reserveWords(codes.length);
-    for (int row = 0; row < codes.length; row++) { words[row] = groupIds[row] << 32 | codes[row]; }
+    for (int row = 0; row < codes.length; row++) {
+      words[row] = groupIds[row] << 32 | codes[row];
+    }
     pairs.setCount(codes.length);
     ValueDictionary dictionary = new ValueDictionary(false);
     dictionary.encodeValues(pairs, groupIds, Integer.MAX_VALUE);
     return dictionary.getValues().getCount();
   }
 
-  private static List<@Nullable Object> getPartition(List<PartitionFieldReader.CodedValues> columns, int row) {
+  private static List<@Nullable Object> getPartition(
+      List<PartitionFieldReader.CodedValues> columns, int row) {
     List<@Nullable Object> partition = new ArrayList<>(columns.size());
     columns.forEach(column -> partition.add(column.getValue(row)));
     return partition;
@@ -65,7 +78,9 @@ final class Partitioner {
   List<@Nullable ByteBuffer> serializePartition(List<@Nullable Object> partition) {
     List<@Nullable ByteBuffer> serialized = new ArrayList<>();
     for (int index = 0; index < partition.size(); index++) {
-      serialized.add(Conversions.toByteBuffer(spec.partitionType().fields().get(index).type(), partition.get(index)));
+      serialized.add(
+          Conversions.toByteBuffer(
+              spec.partitionType().fields().get(index).type(), partition.get(index)));
     }
     return serialized;
   }

@@ -1,13 +1,14 @@
 package dev.stagewrite.query.output;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import dev.stagewrite.query.engine.Engine;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.sql.SQLException;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.query.engine.Engine;
+import java.nio.ByteBuffer;
 import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.duckdb.DuckDBPreparedStatement;
 
 /** A prepared query whose result is read as DuckDB's native chunks, without materializing it. */
@@ -22,8 +23,11 @@ final class ResultStream implements AutoCloseable {
   }
 
   ResultStream(Engine engine, String sql) {
-    try { statement = engine.getConnection().prepare(sql); }
-    catch (SQLException e) { throw Engine.toException(e); }
+    try {
+      statement = engine.getConnection().prepare(sql);
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    }
   }
 
   List<DuckDbType.Field> getColumns() {
@@ -31,10 +35,15 @@ final class ResultStream implements AutoCloseable {
       ResultSetMetaData metadata = statement.getMetaData();
       List<DuckDbType.Field> columns = new ArrayList<>();
       for (int index = 1; index <= metadata.getColumnCount(); index++) {
-        columns.add(new DuckDbType.Field(metadata.getColumnName(index), DuckDbType.parseType(metadata.getColumnTypeName(index))));
+        columns.add(
+            new DuckDbType.Field(
+                metadata.getColumnName(index),
+                DuckDbType.parseType(metadata.getColumnTypeName(index))));
       }
       return columns;
-    } catch (SQLException e) { throw Engine.toException(e); }
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    }
   }
 
   /** Runs the query. It throws if the query fails or is cancelled, also after some chunks. */
@@ -43,16 +52,27 @@ final class ResultStream implements AutoCloseable {
       ByteBuffer pointer = NativeFunction.getResultPointer(result);
       while (NativeFunction.FETCH_CHUNK.call(pointer) instanceof ByteBuffer chunk) {
         try {
-          consumer.acceptChunk(index -> NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index), (int) NativeFunction.DATA_CHUNK_GET_SIZE.callForLong(chunk));
-        } finally { NativeFunction.DESTROY_DATA_CHUNK.call(chunk); }
+          consumer.acceptChunk(
+              index -> NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index),
+              (int) NativeFunction.DATA_CHUNK_GET_SIZE.callForLong(chunk));
+        } finally {
+          NativeFunction.DESTROY_DATA_CHUNK.call(chunk);
+        }
       }
       if (NativeFunction.RESULT_ERROR.call(pointer) instanceof byte[] message) {
         throw Engine.toException(new SQLException(new String(message, UTF_8)));
       }
-    } catch (SQLException e) { throw Engine.toException(e); }
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    }
   }
 
-  @Override public void close() {
-    try { statement.close(); } catch (SQLException e) { throw Engine.toException(e); }
+  @Override
+  public void close() {
+    try {
+      statement.close();
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    }
   }
 }

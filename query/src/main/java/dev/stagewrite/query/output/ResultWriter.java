@@ -1,20 +1,24 @@
 package dev.stagewrite.query.output;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import dev.stagewrite.query.engine.Engine;
-import java.util.function.IntFunction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.iceberg.PartitionSpec;
-import dev.stagewrite.core.StagewriteException;
-import static java.util.Objects.requireNonNull;
-/** Runs a query and encodes its rows as Iceberg data files, with one open file for each partition. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a query and encodes its rows as Iceberg data files, with one open file for each partition.
+ */
 public final class ResultWriter {
   /** The size at which a file is finished, unless the job sets another. */
   public static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 128L << 20;
@@ -33,64 +37,114 @@ public final class ResultWriter {
   private Entries rows = Entries.ofRange(0, 0);
   private long retainedBytes;
 
-  private ResultWriter(PartitionSpec spec, List<DuckDbType.Field> columns, PageScratch scratch, long targetFileSizeBytes, long memoryLimitBytes, Consumer<EncodedFile> sink) {
+  private ResultWriter(
+      PartitionSpec spec,
+      List<DuckDbType.Field> columns,
+      PageScratch scratch,
+      long targetFileSizeBytes,
+      long memoryLimitBytes,
+      Consumer<EncodedFile> sink) {
     schema = new ParquetSchema(spec.schema());
     readers = FieldReader.matchColumns(schema, spec.schema().columns(), columns);
     partitioner = new Partitioner(spec, schema, readers);
-    this.scratch = scratch; this.targetFileSizeBytes = targetFileSizeBytes; this.memoryLimitBytes = memoryLimitBytes; this.sink = sink;
+    this.scratch = scratch;
+    this.targetFileSizeBytes = targetFileSizeBytes;
+    this.memoryLimitBytes = memoryLimitBytes;
+    this.sink = sink;
   }
 
-  /** Encodes the result of {@code sql} as {@link #encodeResult} does, and uploads each file on this thread. */
+  /**
+   * Encodes the result of {@code sql} as {@link #encodeResult} does, and uploads each file on this
+   * thread.
+   */
   public static void writeResult(Engine engine, String sql, PartitionSpec spec, Attempt attempt) {
     encodeResult(engine, sql, spec, DEFAULT_TARGET_FILE_SIZE_BYTES, file -> file.upload(attempt));
   }
 
   /**
-   * Encodes the result of {@code sql}. Its columns are matched to the schema of {@code spec} by name; an optional column that it lacks is NULL.
+   * Encodes the result of {@code sql}. Its columns are matched to the schema of {@code spec} by
+   * name; an optional column that it lacks is NULL.
    *
-   * @param sink receives each finished file on this thread, and none for an empty result; if this method throws, the files are not the whole result
+   * @param sink receives each finished file on this thread, and none for an empty result; if this
+   *     method throws, the files are not the whole result
    */
-  public static void encodeResult(Engine engine, String sql, PartitionSpec spec, long targetFileSizeBytes, Consumer<EncodedFile> sink) {
-    long memoryLimitBytes = Math.max(MINIMUM_MEMORY_LIMIT_BYTES, targetFileSizeBytes + Math.min(targetFileSizeBytes, Integer.MAX_VALUE) / 2);
+  public static void encodeResult(
+      Engine engine,
+      String sql,
+      PartitionSpec spec,
+      long targetFileSizeBytes,
+      Consumer<EncodedFile> sink) {
+    long memoryLimitBytes =
+        Math.max(
+            MINIMUM_MEMORY_LIMIT_BYTES,
+            targetFileSizeBytes + Math.min(targetFileSizeBytes, Integer.MAX_VALUE) / 2);
     encodeResult(engine, sql, spec, targetFileSizeBytes, memoryLimitBytes, sink);
   }
 
-  /** When the open files hold more than {@code memoryLimitBytes}, the largest are finished early. */
-  static void encodeResult(Engine engine, String sql, PartitionSpec spec, long targetFileSizeBytes, long memoryLimitBytes, Consumer<EncodedFile> sink) {
-    if (targetFileSizeBytes <= 0) { throw StagewriteException.ofInvalidInput("The target file size is %d bytes; expected a positive size", targetFileSizeBytes); }
-    try (ResultStream result = new ResultStream(engine, sql); PageScratch scratch = PageScratch.acquireScratch()) {
-      ResultWriter writer = new ResultWriter(spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);
+  /**
+   * When the open files hold more than {@code memoryLimitBytes}, the largest are finished early.
+   */
+  static void encodeResult(
+      Engine engine,
+      String sql,
+      PartitionSpec spec,
+      long targetFileSizeBytes,
+      long memoryLimitBytes,
+      Consumer<EncodedFile> sink) {
+    if (targetFileSizeBytes <= 0) {
+      throw StagewriteException.ofInvalidInput(
+          "The target file size is %d bytes; expected a positive size", targetFileSizeBytes);
+    }
+    try (ResultStream result = new ResultStream(engine, sql);
+        PageScratch scratch = PageScratch.acquireScratch()) {
+      ResultWriter writer =
+          new ResultWriter(
+              spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);
       result.readChunks(writer::writeChunk);
       List.copyOf(writer.openFiles.keySet()).forEach(writer::finishFile);
     }
   }
 
-  /** Writes a chunk in slices, so that large values overshoot neither a page nor the target file size. */
+  /**
+   * Writes a chunk in slices, so that large values overshoot neither a page nor the target file
+   * size.
+   */
   private void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
     long sizeBytes = FieldReader.loadVectors(readers, vectors, rowCount);
     long sliceCount = 1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + targetFileSizeBytes / 4);
     int sliceLength = (int) Math.max(1, rowCount / sliceCount);
     for (int firstRow = 0; firstRow < rowCount; firstRow += sliceLength) {
       int count = Math.min(sliceLength, rowCount - firstRow);
-      if (rows.count() != count || rows.indexes()[0] != firstRow) { rows = Entries.ofRange(firstRow, count); }
+      if (rows.count() != count || rows.indexes()[0] != firstRow) {
+        rows = Entries.ofRange(firstRow, count);
+      }
       partitioner.splitRows(rows, this::writeRows);
-      if (retainedBytes > memoryLimitBytes) { finishLargestFiles(); }
+      if (retainedBytes > memoryLimitBytes) {
+        finishLargestFiles();
+      }
     }
   }
 
   private void writeRows(List<@Nullable Object> partition, Entries partitionRows) {
-    ParquetFileWriter file = openFiles.computeIfAbsent(partition, unused -> new ParquetFileWriter(schema, scratch));
+    ParquetFileWriter file =
+        openFiles.computeIfAbsent(partition, unused -> new ParquetFileWriter(schema, scratch));
     retainedBytes -= file.getRetainedBytes();
     file.writeRows(readers, partitionRows);
     boolean isFull = file.hasReachedSize(targetFileSizeBytes);
     retainedBytes += file.getRetainedBytes();
-    if (isFull) { finishFile(partition); }
+    if (isFull) {
+      finishFile(partition);
+    }
   }
 
   private void finishLargestFiles() {
     List<List<@Nullable Object>> partitions = new ArrayList<>(openFiles.keySet());
-    partitions.sort(Comparator.comparingLong(partition -> -requireNonNull(openFiles.get(partition)).getRetainedBytes()));
-    for (int index = 0; retainedBytes > memoryLimitBytes / 4 * 3; index++) { finishFile(partitions.get(index)); }
+    partitions.sort(
+        Comparator.comparingLong(
+            partition -> -requireNonNull(openFiles.get(partition)).getRetainedBytes()));
+    for (int index = 0; retainedBytes > memoryLimitBytes / 4 * 3; index++) {
+      finishFile(partitions.get(index));
+    }
   }
 
   private void finishFile(List<@Nullable Object> partition) {

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.output;
 
 import java.util.Arrays;
+
 /**
  * The non-null values of a column. A number takes one word. A byte string takes two, in DuckDB's
  * layout, so that a vector is copied in bulk: a 4-byte length, then up to 12 bytes padded with
@@ -14,30 +15,51 @@ final class ValueBuffer {
   private long[] words = new long[0];
   private int count;
 
-  ValueBuffer(boolean isBinary) { wordsPerValue = isBinary ? 2 : 1; }
+  ValueBuffer(boolean isBinary) {
+    wordsPerValue = isBinary ? 2 : 1;
+  }
 
-  boolean isBinary() { return wordsPerValue == 2; }
+  boolean isBinary() {
+    return wordsPerValue == 2;
+  }
 
-  int getCount() { return count; }
+  int getCount() {
+    return count;
+  }
 
-  void setCount(int count) { this.count = count; }
+  void setCount(int count) {
+    this.count = count;
+  }
 
-  long[] getWords() { return words; }
+  long[] getWords() {
+    return words;
+  }
 
-  long getSizeBytes() { return 8L * wordsPerValue * count + external.getSize(); }
+  long getSizeBytes() {
+    return 8L * wordsPerValue * count + external.getSize();
+  }
 
-  long getCapacityBytes() { return 8L * words.length + external.getBytes().length; }
+  long getCapacityBytes() {
+    return 8L * words.length + external.getBytes().length;
+  }
 
-  void clear() { count = 0; external.setSize(0); }
+  void clear() {
+    count = 0;
+    external.setSize(0);
+  }
 
   /** Returns the words, with room for {@code valueCount} more values. */
   long[] reserveWords(int valueCount) {
     int capacity = (count + valueCount) * wordsPerValue;
-    if (capacity > words.length) { words = Arrays.copyOf(words, Math.max(capacity, 2 * words.length)); }
+    if (capacity > words.length) {
+      words = Arrays.copyOf(words, Math.max(capacity, 2 * words.length));
+    }
     return words;
   }
 
-  int getLength(int index) { return (int) words[2 * index]; }
+  int getLength(int index) {
+    return (int) words[2 * index];
+  }
 
   /** Replaces the native pointers of the strings from {@code start} by copies. */
   void copyExternalStrings(int start) {
@@ -45,7 +67,8 @@ final class ValueBuffer {
       int length = getLength(index);
       if (length > MAXIMUM_INLINE_BYTES) {
         int offset = external.getSize();
-        NativeFunction.copyMemory(words[2 * index + 1], external.reserveBytes(length), offset, length);
+        NativeFunction.copyMemory(
+            words[2 * index + 1], external.reserveBytes(length), offset, length);
         external.setSize(offset + length);
         words[2 * index + 1] = offset;
       }
@@ -61,18 +84,29 @@ final class ValueBuffer {
     boolean isInline = length <= MAXIMUM_INLINE_BYTES;
     reserveWords(1)[2 * count] = length | ByteSink.getLong(bytes, start) << 32;
     words[2 * count++ + 1] = isInline ? ByteSink.getLong(bytes, start + 4) : start;
-    if (isInline) { external.setSize(start); }
+    if (isInline) {
+      external.setSize(start);
+    }
   }
 
   void addValue(ValueBuffer source, int index) {
     if (isBinary() && source.getLength(index) > MAXIMUM_INLINE_BYTES) {
-      addBytes(source.external.getBytes(), (int) source.words[2 * index + 1], source.getLength(index));
+      addBytes(
+          source.external.getBytes(), (int) source.words[2 * index + 1], source.getLength(index));
     } else {
-      System.arraycopy(source.words, index * wordsPerValue, reserveWords(1), count++ * wordsPerValue, wordsPerValue);
+      System.arraycopy(
+          source.words,
+          index * wordsPerValue,
+          reserveWords(1),
+          count++ * wordsPerValue,
+          wordsPerValue);
     }
   }
 
-  /** Writes the bytes of a string, and up to 12 bytes of padding after them. Returns the offset of its end. */
+  /**
+   * Writes the bytes of a string, and up to 12 bytes of padding after them. Returns the offset of
+   * its end.
+   */
   int copyString(int index, byte[] target, int offset) {
     long first = words[2 * index];
     long second = words[2 * index + 1];
@@ -95,26 +129,41 @@ final class ValueBuffer {
   long getPrefix(int index) {
     long first = words[2 * index];
     long second = words[2 * index + 1];
-    return Long.reverseBytes((int) first <= MAXIMUM_INLINE_BYTES ? first >>> 32 | second << 32 : ByteSink.getLong(external.getBytes(), (int) second));
+    return Long.reverseBytes(
+        (int) first <= MAXIMUM_INLINE_BYTES
+            ? first >>> 32 | second << 32
+            : ByteSink.getLong(external.getBytes(), (int) second));
   }
 
   /** Compares two strings whose first 8 bytes are equal. */
   int compareSuffixes(int left, int right) {
-    if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) { return compareExternal(left, this, right); }
+    if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) {
+      return compareExternal(left, this, right);
+    }
     int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
     return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
   }
 
   private int getBytes8To11(int index) {
     long second = words[2 * index + 1];
-    return (int) Long.reverseBytes(getLength(index) <= MAXIMUM_INLINE_BYTES ? second : ByteSink.getLong(external.getBytes(), (int) second + 4));
+    return (int)
+        Long.reverseBytes(
+            getLength(index) <= MAXIMUM_INLINE_BYTES
+                ? second
+                : ByteSink.getLong(external.getBytes(), (int) second + 4));
   }
 
   /** Compares two strings that are not inline. */
   int compareExternal(int index, ValueBuffer other, int otherIndex) {
     int start = (int) words[2 * index + 1];
     int otherStart = (int) other.words[2 * otherIndex + 1];
-    return Arrays.compareUnsigned(external.getBytes(), start, start + getLength(index), other.external.getBytes(), otherStart, otherStart + other.getLength(otherIndex));
+    return Arrays.compareUnsigned(
+        external.getBytes(),
+        start,
+        start + getLength(index),
+        other.external.getBytes(),
+        otherStart,
+        otherStart + other.getLength(otherIndex));
   }
 
   /** Returns a 64-bit digest of a string that is not inline. */
@@ -123,7 +172,9 @@ final class ValueBuffer {
     int start = (int) words[2 * index + 1];
     int last = start + getLength(index) - 8;
     long hash = 0;
-    for (int offset = start; offset < last; offset += 8) { hash = Long.rotateLeft((hash ^ ByteSink.getLong(bytes, offset)) * 0x9e3779b97f4a7c15L, 29); }
+    for (int offset = start; offset < last; offset += 8) {
+      hash = Long.rotateLeft((hash ^ ByteSink.getLong(bytes, offset)) * 0x9e3779b97f4a7c15L, 29);
+    }
     return hash ^ ByteSink.getLong(bytes, last);
   }
 }

@@ -1,20 +1,23 @@
 package dev.stagewrite.query.output;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.StagewriteException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.stagewrite.core.StagewriteException;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the values of a primitive DuckDB vector to the stored form of a leaf column. */
 final class VectorReader {
   private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
-  private static final long MAXIMUM_DECIMAL_HIGH_BITS = BigInteger.TEN.pow(38).shiftRight(64).longValue();
+  private static final long MAXIMUM_DECIMAL_HIGH_BITS =
+      BigInteger.TEN.pow(38).shiftRight(64).longValue();
   private static final long MAXIMUM_DECIMAL_LOW_BITS = BigInteger.TEN.pow(38).longValue();
   private static final int MAXIMUM_VALUE_BYTES = 256 << 20;
 
@@ -35,24 +38,29 @@ final class VectorReader {
     sourceName = source == null ? "NULL" : source.name();
     isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
     isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);
-    widthBytes = switch (sourceName) {
-      case "BOOLEAN", "TINYINT", "UTINYINT" -> 1;
-      case "SMALLINT", "USMALLINT" -> 2;
-      case "INTEGER", "UINTEGER", "FLOAT", "DATE" -> 4;
-      case "HUGEINT", "UHUGEINT", "UUID", "VARCHAR", "JSON", "BLOB" -> 16;
-      case "DECIMAL" -> {
-        int precision = requireNonNull(source).parameters().get(0);
-        yield precision <= 4 ? 2 : precision <= 9 ? 4 : precision <= 18 ? 8 : 16;
-      }
-      default -> 8;
-    };
+    widthBytes =
+        switch (sourceName) {
+          case "BOOLEAN", "TINYINT", "UTINYINT" -> 1;
+          case "SMALLINT", "USMALLINT" -> 2;
+          case "INTEGER", "UINTEGER", "FLOAT", "DATE" -> 4;
+          case "HUGEINT", "UHUGEINT", "UUID", "VARCHAR", "JSON", "BLOB" -> 16;
+          case "DECIMAL" -> {
+            int precision = requireNonNull(source).parameters().get(0);
+            yield precision <= 4 ? 2 : precision <= 9 ? 4 : precision <= 18 ? 8 : 16;
+          }
+          default -> 8;
+        };
   }
 
-  LeafColumn getColumn() { return column; }
+  LeafColumn getColumn() {
+    return column;
+  }
 
   /** Binds the vector of the current chunk, and returns the size of its values in bytes. */
   long loadVector(ByteBuffer vector, int count, long @Nullable [] validity) {
-    if (sourceName.equals("ENUM") && enumLabels.isEmpty()) { loadEnumLabels(vector); }
+    if (sourceName.equals("ENUM") && enumLabels.isEmpty()) {
+      loadEnumLabels(vector);
+    }
     data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * count);
     return data.capacity() + (isString ? sumExternalStringBytes(count, validity) : 0);
   }
@@ -60,7 +68,10 @@ final class VectorReader {
   private void loadEnumLabels(ByteBuffer vector) {
     ByteBuffer type = NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector);
     long labelCount = NativeFunction.ENUM_DICTIONARY_SIZE.callForLong(type);
-    for (long index = 0; index < labelCount; index++) { enumLabels.add((byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index))); }
+    for (long index = 0; index < labelCount; index++) {
+      enumLabels.add(
+          (byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index)));
+    }
     NativeFunction.DESTROY_LOGICAL_TYPE.call(type);
     widthBytes = labelCount <= 0xff ? 1 : labelCount <= 0xffff ? 2 : 4;
   }
@@ -70,9 +81,12 @@ final class VectorReader {
     long sizeBytes = 0;
     for (int index = 0; index < count; index++) {
       long length = Integer.toUnsignedLong(strings.getInt(16 * index));
-      if (length > ValueBuffer.MAXIMUM_INLINE_BYTES && (validity == null || (validity[index >>> 6] >>> index & 1) != 0)) {
+      if (length > ValueBuffer.MAXIMUM_INLINE_BYTES
+          && (validity == null || (validity[index >>> 6] >>> index & 1) != 0)) {
         if (length > MAXIMUM_VALUE_BYTES) {
-          throw StagewriteException.ofInvalidInput("Column '%s' has a value of %d bytes; the limit is %d", column.name(), length, MAXIMUM_VALUE_BYTES);
+          throw StagewriteException.ofInvalidInput(
+              "Column '%s' has a value of %d bytes; the limit is %d",
+              column.name(), length, MAXIMUM_VALUE_BYTES);
         }
         sizeBytes += length;
       }
@@ -87,7 +101,11 @@ final class VectorReader {
     if (isString) {
       readStrings(entries, target);
     } else if (column.isBinary()) {
-      for (int index : entries.indexes()) { if (index >= 0) { readAsBinary(index, target); } }
+      for (int index : entries.indexes()) {
+        if (index >= 0) {
+          readAsBinary(index, target);
+        }
+      }
     } else {
       target.setCount(readNumbers(entries, target.reserveWords(entries.count()), start));
       convertNumbers(target.getWords(), start, target.getCount());
@@ -103,14 +121,21 @@ final class VectorReader {
       end += entries.count();
     } else {
       for (int index : entries.indexes()) {
-        if (index >= 0) { words[2 * end] = data.getLong(16 * index); words[2 * end++ + 1] = data.getLong(16 * index + 8); }
+        if (index >= 0) {
+          words[2 * end] = data.getLong(16 * index);
+          words[2 * end++ + 1] = data.getLong(16 * index + 8);
+        }
       }
     }
     target.setCount(end);
-    if (!hasOnlyInlineStrings) { target.copyExternalStrings(start); }
+    if (!hasOnlyInlineStrings) {
+      target.copyExternalStrings(start);
+    }
     if (column.type() instanceof Types.FixedType fixed) {
       for (int index = start; index < end; index++) {
-        if (target.getLength(index) != fixed.length()) { throw column.refuseValue("a value of " + target.getLength(index) + " bytes"); }
+        if (target.getLength(index) != fixed.length()) {
+          throw column.refuseValue("a value of " + target.getLength(index) + " bytes");
+        }
       }
     }
   }
@@ -124,21 +149,28 @@ final class VectorReader {
     if (entries.isDense() && widthBytes == 4 && !isUnsigned) {
       integers = integers.length < count ? new int[count] : integers;
       data.asIntBuffer().get(entries.indexes()[0], integers, 0, count);
-      for (int index = 0; index < count; index++) { words[start + index] = integers[index]; }
+      for (int index = 0; index < count; index++) {
+        words[start + index] = integers[index];
+      }
       return start + count;
     }
     int end = start;
-    for (int index : entries.indexes()) { if (index >= 0) { words[end++] = readNumber(index); } }
+    for (int index : entries.indexes()) {
+      if (index >= 0) {
+        words[end++] = readNumber(index);
+      }
+    }
     return end;
   }
 
   private long readNumber(int index) {
-    long value = switch (widthBytes) {
-      case 1 -> data.get(index);
-      case 2 -> data.getShort(2 * index);
-      case 4 -> data.getInt(4 * index);
-      default -> data.getLong(8 * index);
-    };
+    long value =
+        switch (widthBytes) {
+          case 1 -> data.get(index);
+          case 2 -> data.getShort(2 * index);
+          case 4 -> data.getInt(4 * index);
+          default -> data.getLong(8 * index);
+        };
     return isUnsigned ? value & -1L >>> (64 - 8 * widthBytes) : value;
   }
 
@@ -146,13 +178,20 @@ final class VectorReader {
   private void convertNumbers(long[] words, int start, int end) {
     switch (column.type().typeId()) {
       case DATE -> checkFinite(words, start, end, Integer.MAX_VALUE);
-      case TIMESTAMP -> { checkFinite(words, start, end, Long.MAX_VALUE); convertToMicroseconds(words, start, end); }
+      case TIMESTAMP -> {
+        checkFinite(words, start, end, Long.MAX_VALUE);
+        convertToMicroseconds(words, start, end);
+      }
       case TIME -> {
         convertToMicroseconds(words, start, end);
-        if (Arrays.stream(words, start, end).anyMatch(time -> time >= MICROSECONDS_PER_DAY)) { throw column.refuseValue("the time 24:00:00"); }
+        if (Arrays.stream(words, start, end).anyMatch(time -> time >= MICROSECONDS_PER_DAY)) {
+          throw column.refuseValue("the time 24:00:00");
+        }
       }
       case DOUBLE -> {
-        for (int index = start; widthBytes == 4 && index < end; index++) { words[index] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) words[index])); }
+        for (int index = start; widthBytes == 4 && index < end; index++) {
+          words[index] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) words[index]));
+        }
       }
       default -> {}
     }
@@ -160,21 +199,27 @@ final class VectorReader {
 
   private void checkFinite(long[] words, int start, int end, long infinity) {
     for (int index = start; index < end; index++) {
-      if (words[index] == infinity || words[index] == -infinity) { throw column.refuseValue("an infinite value"); }
+      if (words[index] == infinity || words[index] == -infinity) {
+        throw column.refuseValue("an infinite value");
+      }
     }
   }
 
   private void convertToMicroseconds(long[] words, int start, int end) {
     if (sourceName.endsWith("_NS")) {
       for (int index = start; index < end; index++) {
-        if (words[index] % 1000 != 0) { throw column.refuseValue("a value with a fraction of a microsecond"); }
+        if (words[index] % 1000 != 0) {
+          throw column.refuseValue("a value with a fraction of a microsecond");
+        }
         words[index] /= 1000;
       }
     } else if (sourceName.endsWith("_MS") || sourceName.endsWith("_S")) {
       long factor = sourceName.endsWith("_MS") ? 1000 : 1_000_000;
       long limit = Long.MAX_VALUE / factor;
       for (int index = start; index < end; index++) {
-        if (words[index] > limit || words[index] < -limit) { throw column.refuseValue("a value beyond the range of 64-bit microseconds"); }
+        if (words[index] > limit || words[index] < -limit) {
+          throw column.refuseValue("a value beyond the range of 64-bit microseconds");
+        }
         words[index] *= factor;
       }
     }
@@ -201,6 +246,8 @@ final class VectorReader {
   private static boolean hasAtMost38Digits(long high, long low) {
     long absoluteHigh = high >= 0 ? high : low == 0 ? -high : ~high;
     int order = Long.compareUnsigned(absoluteHigh, MAXIMUM_DECIMAL_HIGH_BITS);
-    return order < 0 || (order == 0 && Long.compareUnsigned(high >= 0 ? low : -low, MAXIMUM_DECIMAL_LOW_BITS) < 0);
+    return order < 0
+        || (order == 0
+            && Long.compareUnsigned(high >= 0 ? low : -low, MAXIMUM_DECIMAL_LOW_BITS) < 0);
   }
 }

@@ -1,26 +1,36 @@
 package dev.stagewrite.query.output;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stagewrite.query.engine.Engine;
-import java.nio.file.Files;
+import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.PartitionSpec;
-import java.nio.file.Path;
-import dev.stagewrite.query.engine.Sql;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-/** An engine, and helpers that encode a query and read the files back with DuckDB's Parquet reader. */
+
+/**
+ * An engine, and helpers that encode a query and read the files back with DuckDB's Parquet reader.
+ */
 final class OutputFixture implements AutoCloseable {
   final Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1);
   private int fileCount;
 
-  PartitionSpec.Builder startSpec(String sql) { return PartitionSpec.builderFor(OutputTypes.toSchema(engine, sql)); }
+  PartitionSpec.Builder startSpec(String sql) {
+    return PartitionSpec.builderFor(OutputTypes.toSchema(engine, sql));
+  }
 
-  List<EncodedFile> encodeFiles(String sql) { return encodeFiles(sql, startSpec(sql).build()); }
+  List<EncodedFile> encodeFiles(String sql) {
+    return encodeFiles(sql, startSpec(sql).build());
+  }
 
-  List<EncodedFile> encodeFiles(String sql, PartitionSpec spec) { return encodeFiles(sql, spec, ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES); }
+  List<EncodedFile> encodeFiles(String sql, PartitionSpec spec) {
+    return encodeFiles(sql, spec, ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES);
+  }
 
   List<EncodedFile> encodeFiles(String sql, PartitionSpec spec, long targetFileSizeBytes) {
     List<EncodedFile> files = new ArrayList<>();
@@ -33,22 +43,41 @@ final class OutputFixture implements AutoCloseable {
     List<Path> paths = new ArrayList<>();
     for (EncodedFile file : files) {
       Path path = engine.getDirectory().resolve(fileCount++ + ".parquet");
-      try (InputStream content = file.payload().openStream()) { Files.copy(content, path); }
-      catch (IOException e) { throw new UncheckedIOException(e); }
+      try (InputStream content = file.payload().openStream()) {
+        Files.copy(content, path);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       paths.add(path);
     }
     return Sql.quoteList(paths);
   }
 
-  List<String> queryTexts(String sql) { return engine.query(sql, row -> row.getString(1)); }
+  List<String> queryTexts(String sql) {
+    return engine.query(sql, row -> row.getString(1));
+  }
 
   /** Compares rows as text, which tells the two zeros apart. */
   void assertSameRows(List<EncodedFile> files, String expectedSql) {
-    engine.execute("CREATE OR REPLACE TABLE actual_rows AS SELECT t::VARCHAR AS text FROM read_parquet(" + saveFiles(files) + ") t");
-    engine.execute("CREATE OR REPLACE TABLE expected_rows AS SELECT t::VARCHAR AS text FROM (" + expectedSql + ") t");
-    assertThat(queryTexts("SELECT left(text, 1000) FROM (FROM expected_rows EXCEPT ALL FROM actual_rows) LIMIT 3")).as("missing rows").isEmpty();
-    assertThat(queryTexts("SELECT count(*) FROM actual_rows")).isEqualTo(queryTexts("SELECT count(*) FROM expected_rows"));
+    engine.execute(
+        "CREATE OR REPLACE TABLE actual_rows AS SELECT t::VARCHAR AS text FROM read_parquet("
+            + saveFiles(files)
+            + ") t");
+    engine.execute(
+        "CREATE OR REPLACE TABLE expected_rows AS SELECT t::VARCHAR AS text FROM ("
+            + expectedSql
+            + ") t");
+    assertThat(
+            queryTexts(
+                "SELECT left(text, 1000) FROM (FROM expected_rows EXCEPT ALL FROM actual_rows) LIMIT 3"))
+        .as("missing rows")
+        .isEmpty();
+    assertThat(queryTexts("SELECT count(*) FROM actual_rows"))
+        .isEqualTo(queryTexts("SELECT count(*) FROM expected_rows"));
   }
 
-  @Override public void close() { engine.close(); }
+  @Override
+  public void close() {
+    engine.close();
+  }
 }

@@ -1,23 +1,31 @@
 package dev.stagewrite.query.output;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.stagewrite.query.engine.Column;
-import java.util.List;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.core.StagewriteException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutputTypesTest {
   private final OutputFixture fixture = new OutputFixture();
 
-  @AfterEach void closeFixture() { fixture.close(); }
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       NULL | int | NULL::INT
       4294967295::UINTEGER | long | 4294967295
       18446744073709551615::UBIGINT | decimal(20, 0) | 18446744073709551615
@@ -45,7 +53,11 @@ class OutputTypesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       INTERVAL 1 DAY AS v | Column 'v' has type INTERVAL
       TIMETZ '01:00:00+02' AS v | Column 'v' has type TIME WITH TIME ZONE
       '101'::BIT AS v | Column 'v' has type BIT
@@ -60,11 +72,17 @@ class OutputTypesTest {
       1 AS "a.b", {'b': 2} AS a | a.b
       """)
   void refusesColumnByName(String columns, String expectedMessage) {
-    assertThatThrownBy(() -> OutputTypes.toSchema(fixture.engine, "SELECT " + columns)).isInstanceOf(StagewriteException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> OutputTypes.toSchema(fixture.engine, "SELECT " + columns))
+        .isInstanceOf(StagewriteException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       'infinity'::DATE | an infinite value
       ['-infinity'::TIMESTAMPTZ] | an infinite value
       'infinity'::TIMESTAMP_NS | an infinite value
@@ -76,17 +94,27 @@ class OutputTypesTest {
       '340282366920938463463374607431768211455'::UHUGEINT | more than 38 digits
       """)
   void refusesValueByColumnName(String expression, String expectedMessage) {
-    assertThatThrownBy(() -> fixture.encodeFiles("SELECT " + expression + " AS v")).hasMessageStartingWith("Column 'v").hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> fixture.encodeFiles("SELECT " + expression + " AS v"))
+        .hasMessageStartingWith("Column 'v")
+        .hasMessageContaining(expectedMessage);
   }
 
-  @Test void mapsOrRefusesEveryTypeOfDuckDb() {
-    for (Column column : fixture.engine.describeQuery("FROM test_all_types(use_large_enum = true)")) {
-      String sql = "SELECT " + Sql.quoteIdentifier(column.name()) + " FROM test_all_types(use_large_enum = true)";
+  @Test
+  void mapsOrRefusesEveryTypeOfDuckDb() {
+    for (Column column :
+        fixture.engine.describeQuery("FROM test_all_types(use_large_enum = true)")) {
+      String sql =
+          "SELECT "
+              + Sql.quoteIdentifier(column.name())
+              + " FROM test_all_types(use_large_enum = true)";
       List<EncodedFile> files;
-      try { files = fixture.encodeFiles(sql); }
-      catch (StagewriteException e) {
+      try {
+        files = fixture.encodeFiles(sql);
+      } catch (StagewriteException e) {
         assertThat(e).hasMessageStartingWith("Column '" + column.name());
-        assertThat(column.type()).containsPattern("HUGEINT|BIGNUM|TIME|DATE|INTERVAL|BIT|UNION|GEOMETRY|VARIANT|TUPLE|^STRUCT(\\(\\))?$");
+        assertThat(column.type())
+            .containsPattern(
+                "HUGEINT|BIGNUM|TIME|DATE|INTERVAL|BIT|UNION|GEOMETRY|VARIANT|TUPLE|^STRUCT(\\(\\))?$");
         continue;
       }
       fixture.assertSameRows(files, sql);
