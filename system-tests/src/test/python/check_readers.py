@@ -4,6 +4,7 @@ The argument is a JSON file with a list of tables. Each has a `name`, a `locatio
 that produced it, and `is_filtered`, which asks for filtered reads on its column `v`.
 """
 
+import itertools
 import json
 import math
 import os
@@ -46,12 +47,15 @@ def get_storage_options() -> dict[str, str]:
     }
 
 
+def normalize_column(name: str, type_name: str) -> str:
+    """Returns a column as Polars has it: a UUID as bytes, and a map as a list of entries."""
+    template = {"uuid": '"{0}"::BLOB', "map": 'map_entries("{0}")'}.get(type_name, '"{0}"')
+    return f'{template.format(name)} AS "{name}"'
+
+
 def format_rows(relation: duckdb.DuckDBPyRelation) -> list[str]:
-    """Returns the sorted rows as text. A UUID is its bytes, since Polars has no such type."""
-    columns = [
-        f'"{name}"::BLOB AS "{name}"' if str(column_type) == "UUID" else f'"{name}"'
-        for name, column_type in zip(relation.columns, relation.types, strict=True)
-    ]
+    """Returns the sorted rows as text."""
+    columns = map(normalize_column, relation.columns, [column.id for column in relation.types])
     texts = relation.project(", ".join(columns)).set_alias("t").project("t::VARCHAR")
     return sorted(row[0] for row in texts.fetchall())
 
@@ -94,7 +98,9 @@ def check_table(case: TableCase) -> Iterator[str]:
     for reader, scan in [("pyiceberg", full_scan), ("Polars", polars_scan.collect().to_arrow())]:
         actual_rows = format_rows(duckdb.from_arrow(scan))
         if actual_rows != expected_rows:
-            yield f"{reader} read {actual_rows[:5]}; expected {expected_rows[:5]}"
+            pairs = itertools.zip_longest(actual_rows, expected_rows)
+            actual, expected = next(pair for pair in pairs if pair[0] != pair[1])
+            yield f"{reader} read {actual}; expected {expected}"
     if case["is_filtered"]:
         yield from check_filters(table, full_scan)
 

@@ -1,73 +1,118 @@
 package dev.stagewrite.query.output;
 
-import org.junit.jupiter.api.AfterEach;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.stagewrite.core.job.Attempt;
-import org.apache.iceberg.types.Conversions;
-import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.stagewrite.core.testing.InMemoryObjectStore;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.apache.iceberg.PartitionSpec;
-import java.nio.file.Path;
-import dev.stagewrite.core.storage.Payload;
-import org.apache.iceberg.Schema;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.core.job.StagedFile;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.engine.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.stagewrite.core.job.WriteMode;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ParquetImporterTest {
   private final OutputFixture fixture = new OutputFixture();
   private final Environment environment = Environment.of(new InMemoryObjectStore());
   @TempDir private Path directory;
 
-  @AfterEach void closeFixture() { fixture.close(); }
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
 
   private Path writeFile(String name, String sql, String options) throws IOException {
     Path path = fixture.engine.getDirectory().resolve("source.parquet");
-    fixture.engine.execute("COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (FORMAT parquet" + options + ")");
+    fixture.engine.execute(
+        "COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (FORMAT parquet" + options + ")");
     return Files.move(path, directory.resolve(name));
   }
 
   private List<StagedFile> stageFiles(PartitionSpec spec, Path... files) {
-    Job job = new JobOpener(Table.at(environment, Location.parse("s3://bucket/table"))).openJob("job", Map.of(), head -> JobDefinition.of(WriteMode.OVERWRITE, TableDefinition.of(spec), 1)).job();
+    Job job =
+        new JobOpener(Table.at(environment, Location.parse("s3://bucket/table")))
+            .openJob(
+                "job",
+                Map.of(),
+                head -> JobDefinition.of(WriteMode.OVERWRITE, TableDefinition.of(spec), 1))
+            .job();
     Attempt attempt = job.startAttempt(0);
     ParquetImporter.stageFiles(fixture.engine, List.of(files), job.getSpec(), attempt);
     return attempt.stageFragment().orElseThrow().files();
   }
 
-  @Test void stagesFilesWithoutFieldIdsOrWithOthers() throws IOException {
-    Path withoutIds = writeFile("it's [1]*.parquet", "SELECT i AS id, 'k' || i % 2 AS key FROM range(4) r(i)", "");
-    Path withOtherIds = writeFile("other.parquet", "SELECT 'k2' AS key, 9::INT AS id", ", FIELD_IDS {key: 1, id: 2}");
+  @Test
+  void stagesFilesWithoutFieldIdsOrWithOthers() throws IOException {
+    Path withoutIds =
+        writeFile(
+            "it's [1]*.parquet", "SELECT i AS id, 'k' || i % 2 AS key FROM range(4) r(i)", "");
+    Path withOtherIds =
+        writeFile(
+            "other.parquet", "SELECT 'k2' AS key, 9::INT AS id", ", FIELD_IDS {key: 1, id: 2}");
     Schema schema = ParquetImporter.readSchema(fixture.engine, withoutIds);
-    assertThat(schema.asStruct()).hasToString("struct<1: id: optional long, 2: key: optional string>");
+    assertThat(schema.asStruct())
+        .hasToString("struct<1: id: optional long, 2: key: optional string>");
 
-    List<StagedFile> staged = stageFiles(PartitionSpec.builderFor(schema).identity("key").build(), withoutIds, withOtherIds);
+    List<StagedFile> staged =
+        stageFiles(
+            PartitionSpec.builderFor(schema).identity("key").build(), withoutIds, withOtherIds);
 
-    assertThat(staged).map(file -> UTF_8.decode(file.metrics().partition().get(0).duplicate()) + " " + Conversions.fromByteBuffer(Types.LongType.get(), file.metrics().columns().get(0).upperBound()))
+    assertThat(staged)
+        .map(
+            file ->
+                UTF_8.decode(file.metrics().partition().get(0).duplicate())
+                    + " "
+                    + Conversions.fromByteBuffer(
+                        Types.LongType.get(), file.metrics().columns().get(0).upperBound()))
         .containsExactlyInAnyOrder("k0 2", "k1 3", "k2 9");
-    fixture.assertSameRows(staged.stream().map(file -> new EncodedFile(Payload.of(environment.store().getObject(file.location()).orElseThrow().content()), file.metrics())).toList(),
+    fixture.assertSameRows(
+        staged.stream()
+            .map(
+                file ->
+                    new EncodedFile(
+                        Payload.of(
+                            environment.store().getObject(file.location()).orElseThrow().content()),
+                        file.metrics()))
+            .toList(),
         "FROM (VALUES (0, 'k0'), (1, 'k1'), (2, 'k0'), (3, 'k1'), (9, 'k2')) v(id, key)");
   }
 
-  @Test void refusesFilesByName() throws IOException {
+  @Test
+  void refusesFilesByName() throws IOException {
     PartitionSpec spec = fixture.startSpec("SELECT 1 AS id").build();
-    Map.of(writeFile("text.parquet", "SELECT 'one' AS id", ""), "Column 'id' has type string",
-        writeFile("extra.parquet", "SELECT 1 AS id, 2 AS extra", ""), "Column 'extra'",
-        Files.writeString(directory.resolve("rows.csv"), "id\n1\n2\n3\n4\n5\n6\n"), "magic bytes",
-        directory.resolve("absent.parquet"), "does not exist")
-        .forEach((file, expected) -> assertThatThrownBy(() -> stageFiles(spec, file)).hasMessageContaining(file.toString()).hasMessageContaining(expected).hasMessageNotContaining("import-"));
+    Map.of(
+            writeFile("text.parquet", "SELECT 'one' AS id", ""),
+            "Column 'id' has type string",
+            writeFile("extra.parquet", "SELECT 1 AS id, 2 AS extra", ""),
+            "Column 'extra'",
+            Files.writeString(directory.resolve("rows.csv"), "id\n1\n2\n3\n4\n5\n6\n"),
+            "magic bytes",
+            directory.resolve("absent.parquet"),
+            "does not exist")
+        .forEach(
+            (file, expected) ->
+                assertThatThrownBy(() -> stageFiles(spec, file))
+                    .hasMessageContaining(file.toString())
+                    .hasMessageContaining(expected)
+                    .hasMessageNotContaining("import-"));
   }
 }
