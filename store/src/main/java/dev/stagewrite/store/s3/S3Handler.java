@@ -3,7 +3,6 @@ package dev.stagewrite.store.s3;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.StoreException;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -15,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates, routes and answers S3 requests. Each event loop has its own instance. */
-public final class S3Handler implements Handler<HttpServerRequest> {
+final class S3Handler implements Handler<HttpServerRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Handler.class);
   private static final long CLOSE_DELAY_MILLIS = 1000;
   private final KeyValueStore store;
@@ -28,16 +27,6 @@ public final class S3Handler implements Handler<HttpServerRequest> {
   private final Uploads uploads;
   private long dateSecond;
   private String date = "";
-
-  /** Creates a handler with one key pair and no administration paths. */
-  public S3Handler(KeyValueStore store, String accessKey, String secretKey) {
-    this(
-        store,
-        new S3ServerOptions(
-            "", 0, new S3ServerOptions.KeyPair(accessKey, secretKey), null, null, null),
-        new FaultInjector(store),
-        new SimpleMeterRegistry());
-  }
 
   S3Handler(
       KeyValueStore store, S3ServerOptions options, FaultInjector faults, MeterRegistry registry) {

@@ -1,0 +1,103 @@
+package dev.stagewrite.systemtests.s3;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Forwards a loopback port to another, and can hold all traffic as a partition or a paused peer
+ * does.
+ */
+final class TcpProxy implements AutoCloseable {
+  private final ServerSocket listener;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private volatile boolean isBlocked;
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** {@code port} is 0 for any free port. */
+  TcpProxy(int port, int targetPort) throws IOException {
+    listener = new ServerSocket(port, 128, InetAddress.getLoopbackAddress());
+    startThread(
+        () -> {
+          while (true) {
+            Socket client = listener.accept();
+            Socket target = new Socket();
+            sockets.addAll(List.of(client, target));
+            Runnable closeBoth = () -> closeSockets(List.of(client, target));
+            startThread(
+                () -> {
+                  target.connect(
+                      new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
+                  startThread(() -> copyBytes(target, client), closeBoth);
+                  copyBytes(client, target);
+                },
+                closeBoth);
+          }
+        },
+        () -> closeSockets(sockets));
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  /** Bytes that were held are delivered late, once the proxy is unblocked. */
+  void setBlocked(boolean blocked) {
+    isBlocked = blocked;
+  }
+
+  private void copyBytes(Socket source, Socket destination)
+      throws IOException, InterruptedException {
+    destination.setTcpNoDelay(true);
+    byte[] buffer = new byte[64 << 10];
+    for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+      while (isBlocked && !listener.isClosed()) {
+        Thread.sleep(10);
+      }
+      destination.getOutputStream().write(buffer, 0, count);
+    }
+  }
+
+  private void closeSockets(Collection<Socket> closing) {
+    for (Socket socket : closing) {
+      sockets.remove(socket);
+      try {
+        socket.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static void startThread(Task task, Runnable cleanup) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | InterruptedException e) {
+                // A closed socket ends the task.
+              } finally {
+                cleanup.run();
+              }
+            },
+            "tcp-proxy");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}
