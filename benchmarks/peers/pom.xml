@@ -24,7 +24,8 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-aws-bundle</artifactId>
-      <version>${iceberg.version}</version>
+      <!-- The last release with the Apache 4 HTTP client, which S3A needs. -->
+      <version>1.11.0</version>
     </dependency>
     <!-- S3A reads the inputs, with the AWS SDK of Iceberg's bundle. -->
     <dependency>
