@@ -39,9 +39,7 @@ record JobRequest(
         SparkTypes.toSchema(schema), options.partitionBy(), mode, head);
   }
 
-  /**
-   * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
-   */
+  /** Opens the job with one batch for each Spark partition, or returns the outcome of an ended job. An unfinished job gets a new plan, which fences its earlier driver. */
   JobOpener.OpenedJob openJob(int partitionCount) {
     Map<String, String> storedOptions =
         Map.of(
@@ -54,7 +52,7 @@ record JobRequest(
             "columns",
             schema.catalogString());
     return new JobOpener(table)
-        .openJob(
+        .replanJob(
             options.jobId(),
             storedOptions,
             head ->

@@ -105,6 +105,7 @@ final class JobWrite implements BatchWrite {
   public void onDataWriterCommit(WriterCommitMessage message) {
     TaskResult result = (TaskResult) message;
     guard.checkStageAttempt(jobId, result.stageAttempt());
+    requireNonNull(runningJob).stageAttempts().set(result.batchIndex(), result.stageAttempt());
     collectorPool.execute(() -> collectFragment(result));
   }
 
@@ -128,9 +129,6 @@ final class JobWrite implements BatchWrite {
   @Override
   public void commit(WriterCommitMessage[] messages) {
     RunningJob running = requireNonNull(runningJob);
-    for (int index = 0; index < running.stageAttempts().length(); index++) {
-      running.stageAttempts().set(index, ((TaskResult) messages[index]).stageAttempt());
-    }
     awaitCollection();
     try {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());

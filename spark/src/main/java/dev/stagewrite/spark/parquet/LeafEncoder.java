@@ -54,18 +54,15 @@ final class LeafEncoder {
     writer.writeNull(repetitionLevel, definitionLevel);
   }
 
+  /** Returns the encoder for values of {@code type}, which may be narrower than the column in an append. */
   RowEncoder.ValueEncoder createEncoder(DataType type) {
     if (type instanceof DecimalType decimal) {
       return createDecimalEncoder(decimal.precision(), decimal.scale());
     }
-    if (type instanceof ByteType) {
-      return (parent, ordinal, repetition) ->
-          writer.write(parent.getByte(ordinal), repetition, level);
-    }
-    if (type instanceof ShortType) {
-      return (parent, ordinal, repetition) ->
-          writer.write(parent.getShort(ordinal), repetition, level);
-    }
+    if (type instanceof ByteType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getByte(ordinal), repetition); }
+    if (type instanceof ShortType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getShort(ordinal), repetition); }
+    if (type instanceof IntegerType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getInt(ordinal), repetition); }
+    if (type instanceof FloatType) { return (parent, ordinal, repetition) -> encodeFloat(parent.getFloat(ordinal), repetition); }
     if (type instanceof StringType) {
       return (parent, ordinal, repetition) ->
           encodeString(parent.getUTF8String(ordinal), repetition);
@@ -78,12 +75,6 @@ final class LeafEncoder {
           (parent, ordinal, repetition) -> writer.write(parent.getInt(ordinal), repetition, level);
       case INT64 ->
           (parent, ordinal, repetition) -> writer.write(parent.getLong(ordinal), repetition, level);
-      case FLOAT ->
-          (parent, ordinal, repetition) -> {
-            float value = parent.getFloat(ordinal);
-            updateBounds(value);
-            writer.write(value, repetition, level);
-          };
       case DOUBLE ->
           (parent, ordinal, repetition) -> {
             double value = parent.getDouble(ordinal);
@@ -94,7 +85,7 @@ final class LeafEncoder {
           (parent, ordinal, repetition) ->
               writer.write(
                   Binary.fromReusedByteArray(parent.getBinary(ordinal)), repetition, level);
-      case INT96, FIXED_LEN_BYTE_ARRAY ->
+      case FLOAT, INT96, FIXED_LEN_BYTE_ARRAY ->
           throw new IllegalArgumentException(
               "Column '"
                   + columnName
@@ -103,6 +94,15 @@ final class LeafEncoder {
                   + " cannot be encoded as "
                   + physicalType);
     };
+  }
+
+  private void encodeInteger(int value, int repetitionLevel) {
+    if (physicalType == PrimitiveTypeName.INT64) { writer.write((long) value, repetitionLevel, level); } else { writer.write(value, repetitionLevel, level); }
+  }
+
+  private void encodeFloat(float value, int repetitionLevel) {
+    updateBounds(value);
+    if (physicalType == PrimitiveTypeName.DOUBLE) { writer.write((double) value, repetitionLevel, level); } else { writer.write(value, repetitionLevel, level); }
   }
 
   private RowEncoder.ValueEncoder createDecimalEncoder(int precision, int scale) {

@@ -46,6 +46,8 @@ final class RowStruct implements StructLike {
     return javaClass.cast(
         switch (type.typeId()) {
           case INTEGER -> Integer.valueOf(((Number) value).intValue());
+          case LONG -> Long.valueOf(((Number) value).longValue());
+          case DOUBLE -> Double.valueOf(((Number) value).doubleValue());
           case STRING -> value.toString();
           case BINARY -> ByteBuffer.wrap(((byte[]) value).clone());
           case DECIMAL -> ((Decimal) value).toJavaBigDecimal();
