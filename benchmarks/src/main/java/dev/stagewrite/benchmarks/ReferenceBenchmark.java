@@ -88,6 +88,7 @@ public final class ReferenceBenchmark implements Callable<Integer> {
         Files.createTempDirectory(
             Files.createDirectories(dataDirectory).toRealPath().getParent(),
             "stagewrite-benchmark-");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> releaseResources(directory)));
     Map<String, SparkPeer> peers = new LinkedHashMap<>();
     try (LocalCluster cluster =
         LocalCluster.start(
@@ -127,11 +128,16 @@ public final class ReferenceBenchmark implements Callable<Integer> {
         }
         runner.printSummary();
       }
-    } finally {
-      peers.values().forEach(SparkPeer::close);
-      Engine.deleteRecursively(directory);
     }
     return 0;
+  }
+
+  /** Runs at exit, so that an interrupted benchmark also leaves no process and no data. */
+  private static void releaseResources(Path directory) {
+    List<ProcessHandle> processes = ProcessHandle.current().descendants().toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+    Engine.deleteRecursively(directory);
   }
 
   /**
