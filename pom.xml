@@ -21,6 +21,7 @@
     <module>store</module>
     <module>cli</module>
     <module>spark</module>
+    <module>spark-tests</module>
     <module>system-tests</module>
     <module>benchmarks</module>
   </modules>

@@ -1,5 +1,7 @@
 package dev.stagewrite.spark.parquet;
 
+import org.apache.spark.sql.types.FloatType;
+import org.apache.spark.sql.types.IntegerType;
 import dev.stagewrite.core.StagewriteException;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
