@@ -1,5 +1,6 @@
 package dev.stagewrite.spark.parquet;
 
+import java.util.Map;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.StagedFile;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * temporary file.
  */
 public final class ParquetOutput implements Closeable {
+  /** A small dictionary limit makes a high-cardinality column fall back to plain encoding early. See journal/spark-connector.md. */
+  private static final Map<String, String> WRITER_PROPERTIES = Map.of(TableProperties.PARQUET_COMPRESSION, "zstd", TableProperties.PARQUET_COMPRESSION_LEVEL, "1", TableProperties.PARQUET_DICT_SIZE_BYTES, "32768");
+
   private final Path path;
   private final Schema schema;
   private final FileAppender<InternalRow> appender;
@@ -39,7 +43,7 @@ public final class ParquetOutput implements Closeable {
     this.appender =
         Parquet.write(org.apache.iceberg.Files.localOutput(path.toFile()))
             .schema(schema)
-            .set(TableProperties.PARQUET_COMPRESSION, "zstd")
+            .setAll(WRITER_PROPERTIES)
             .createWriterFunc(messageType -> new RowEncoder(schema, sparkSchema, messageType))
             .build();
   }
