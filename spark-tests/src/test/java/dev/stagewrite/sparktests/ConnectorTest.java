@@ -145,18 +145,22 @@ final class ConnectorTest {
     assertRows(createRows(0, 20));
     assertThatThrownBy(
             () -> createWriter(spark.range(3).toDF("other"), "append").save(table.toString()))
-        .hasMessageContaining("other");
+        .hasMessageContaining("column 'id' is missing");
     createWriter(createRows(0, 0), "overwrite").save(table.toString());
     assertRows(createRows(0, 0));
   }
 
-  @Test void appendsReorderedNarrowerAndAdditionalColumns() {
-    Dataset<Row> first = spark.sql("SELECT 1L AS id, 0.5D AS ratio, CAST(1 AS DECIMAL(30, 2)) AS amount");
-    Dataset<Row> second = spark.sql("SELECT 'new' AS note, -1.25BD AS amount, 1.5F AS ratio, -2Y AS id");
+  @Test
+  void appendsReorderedNarrowerAndAdditionalColumns() {
+    Dataset<Row> first =
+        spark.sql("SELECT 1L AS id, 0.5D AS ratio, CAST(1 AS DECIMAL(30, 2)) AS amount");
+    Dataset<Row> second =
+        spark.sql("SELECT 'new' AS note, -1.25BD AS amount, 1.5F AS ratio, -2Y AS id");
     createWriter(first, "append").partitionBy("id", "ratio", "amount").save(table.toString());
     createWriter(second, "append").save(table.toString());
     assertRows(first.unionByName(second, true));
-    assertThat(readTable(spark, table).where("id = -2 AND ratio = 1.5 AND amount = -1.25").count()).isEqualTo(1);
+    assertThat(readTable(spark, table).where("id = -2 AND ratio = 1.5 AND amount = -1.25").count())
+        .isEqualTo(1);
   }
 
   @Test
@@ -267,17 +271,28 @@ final class ConnectorTest {
     assertRows(createRows(10, 11));
   }
 
-  @Test void publishesOnceIfAPausedDriverResumesAfterItsRerun() throws Exception {
+  @Test
+  void publishesOnceIfAPausedDriverResumesAfterItsRerun() throws Exception {
     String location = table.toString();
-    Dataset<Row> pausedRows = TaskFaults.addFault(createRows(0, 30), context -> {
-      if (context.partitionId() == 1) {
-        TaskFaults.claimMarker(location + "/paused");
-        waitUntil(() -> Files.exists(Path.of(location, "metadata/version-hint.text")));
-      }
-    });
-    CompletableFuture<Void> pausedRun = CompletableFuture.runAsync(() -> createWriter(pausedRows, "append").option("job-id", "nightly").save(location));
-    waitUntil(() -> Files.exists(table.resolve("paused")) && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
-    createWriter(createRows(0, 30).repartition(3), "append").option("job-id", "nightly").save(location);
+    Dataset<Row> pausedRows =
+        TaskFaults.addFault(
+            createRows(0, 30),
+            context -> {
+              if (context.partitionId() == 1) {
+                TaskFaults.claimMarker(location + "/paused");
+                waitUntil(() -> Files.exists(Path.of(location, "metadata/version-hint.text")));
+              }
+            });
+    CompletableFuture<Void> pausedRun =
+        CompletableFuture.runAsync(
+            () -> createWriter(pausedRows, "append").option("job-id", "nightly").save(location));
+    waitUntil(
+        () ->
+            Files.exists(table.resolve("paused"))
+                && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
+    createWriter(createRows(0, 30).repartition(3), "append")
+        .option("job-id", "nightly")
+        .save(location);
     pausedRun.get();
     assertThat(readPointer(table)).startsWith("00001");
     assertRows(createRows(0, 30));

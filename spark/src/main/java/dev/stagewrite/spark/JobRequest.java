@@ -39,7 +39,10 @@ record JobRequest(
         SparkTypes.toSchema(schema), options.partitionBy(), mode, head);
   }
 
-  /** Opens the job with one batch for each Spark partition, or returns the outcome of an ended job. An unfinished job gets a new plan, which fences its earlier driver. */
+  /**
+   * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
+   * An unfinished job gets a new plan, which fences its earlier driver.
+   */
   JobOpener.OpenedJob openJob(int partitionCount) {
     Map<String, String> storedOptions =
         Map.of(

@@ -89,7 +89,9 @@ record WriteOptions(
           "%s is not supported; use partitionBy(...) or the option '%s'",
           transform.describe(), PARTITION_BY);
     }
-    return '"' + String.join(".", transform.references()[0].fieldNames()).replace("\"", "\"\"") + '"';
+    return '"'
+        + String.join(".", transform.references()[0].fieldNames()).replace("\"", "\"\"")
+        + '"';
   }
 
   private static @Nullable Boolean parseOverwriteMode(@Nullable String text) {

@@ -1,7 +1,5 @@
 package dev.stagewrite.spark.parquet;
 
-import org.apache.spark.sql.types.FloatType;
-import org.apache.spark.sql.types.IntegerType;
 import dev.stagewrite.core.StagewriteException;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
@@ -14,6 +12,8 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.spark.sql.types.ByteType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.FloatType;
+import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.ShortType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -56,15 +56,26 @@ final class LeafEncoder {
     writer.writeNull(repetitionLevel, definitionLevel);
   }
 
-  /** Returns the encoder for values of {@code type}, which may be narrower than the column in an append. */
+  /**
+   * Returns the encoder for values of {@code type}, which may be narrower than the column in an
+   * append.
+   */
   RowEncoder.ValueEncoder createEncoder(DataType type) {
     if (type instanceof DecimalType decimal) {
       return createDecimalEncoder(decimal.precision(), decimal.scale());
     }
-    if (type instanceof ByteType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getByte(ordinal), repetition); }
-    if (type instanceof ShortType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getShort(ordinal), repetition); }
-    if (type instanceof IntegerType) { return (parent, ordinal, repetition) -> encodeInteger(parent.getInt(ordinal), repetition); }
-    if (type instanceof FloatType) { return (parent, ordinal, repetition) -> encodeFloat(parent.getFloat(ordinal), repetition); }
+    if (type instanceof ByteType) {
+      return (parent, ordinal, repetition) -> encodeInteger(parent.getByte(ordinal), repetition);
+    }
+    if (type instanceof ShortType) {
+      return (parent, ordinal, repetition) -> encodeInteger(parent.getShort(ordinal), repetition);
+    }
+    if (type instanceof IntegerType) {
+      return (parent, ordinal, repetition) -> encodeInteger(parent.getInt(ordinal), repetition);
+    }
+    if (type instanceof FloatType) {
+      return (parent, ordinal, repetition) -> encodeFloat(parent.getFloat(ordinal), repetition);
+    }
     if (type instanceof StringType) {
       return (parent, ordinal, repetition) ->
           encodeString(parent.getUTF8String(ordinal), repetition);
@@ -99,12 +110,20 @@ final class LeafEncoder {
   }
 
   private void encodeInteger(int value, int repetitionLevel) {
-    if (physicalType == PrimitiveTypeName.INT64) { writer.write((long) value, repetitionLevel, level); } else { writer.write(value, repetitionLevel, level); }
+    if (physicalType == PrimitiveTypeName.INT64) {
+      writer.write((long) value, repetitionLevel, level);
+    } else {
+      writer.write(value, repetitionLevel, level);
+    }
   }
 
   private void encodeFloat(float value, int repetitionLevel) {
     updateBounds(value);
-    if (physicalType == PrimitiveTypeName.DOUBLE) { writer.write((double) value, repetitionLevel, level); } else { writer.write(value, repetitionLevel, level); }
+    if (physicalType == PrimitiveTypeName.DOUBLE) {
+      writer.write((double) value, repetitionLevel, level);
+    } else {
+      writer.write(value, repetitionLevel, level);
+    }
   }
 
   private RowEncoder.ValueEncoder createDecimalEncoder(int precision, int scale) {

@@ -1,6 +1,5 @@
 package dev.stagewrite.spark.parquet;
 
-import java.util.Map;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.StagedFile;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
@@ -26,8 +26,18 @@ import org.jspecify.annotations.Nullable;
  * temporary file.
  */
 public final class ParquetOutput implements Closeable {
-  /** A small dictionary limit makes a high-cardinality column fall back to plain encoding early. See journal/spark-connector.md. */
-  private static final Map<String, String> WRITER_PROPERTIES = Map.of(TableProperties.PARQUET_COMPRESSION, "zstd", TableProperties.PARQUET_COMPRESSION_LEVEL, "1", TableProperties.PARQUET_DICT_SIZE_BYTES, "32768");
+  /**
+   * A small dictionary limit makes a high-cardinality column fall back to plain encoding early. See
+   * journal/spark-connector.md.
+   */
+  private static final Map<String, String> WRITER_PROPERTIES =
+      Map.of(
+          TableProperties.PARQUET_COMPRESSION,
+          "zstd",
+          TableProperties.PARQUET_COMPRESSION_LEVEL,
+          "1",
+          TableProperties.PARQUET_DICT_SIZE_BYTES,
+          "32768");
 
   private final Path path;
   private final Schema schema;
