@@ -31,7 +31,7 @@ record CommitBase(
             : SnapshotFiles.readManifestList(
                     job.getTable().getStore(), head.metadata().currentSnapshot())
                 .stream()
-                .filter(ManifestDescriptor::hasLiveFiles)
+                .filter(manifest -> manifest.countLiveFiles() > 0)
                 .toList());
   }
 

@@ -128,10 +128,7 @@ final class VersionBuilder {
             .mapToLong(manifest -> manifest.addedRowCount() + manifest.existingRowCount())
             .sum());
     putNumber.accept(
-        "total-data-files",
-        manifests.stream()
-            .mapToLong(manifest -> (long) manifest.addedFileCount() + manifest.existingFileCount())
-            .sum());
+        "total-data-files", manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum());
     List.of("total-delete-files", "total-position-deletes", "total-equality-deletes")
         .forEach(name -> summary.put(name, "0"));
     return summary;

@@ -21,6 +21,7 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,11 @@ final class PartitionSpecAssigner {
       throw StagewriteException.ofInvalidInput(
           "Cannot partition by %s of column '%s', which has type %s or is inside a list or map",
           transform, column, source.type());
+    }
+    if (function.equals("identity") && source.type().typeId() == Type.TypeID.UUID) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot partition by the uuid column '%s' itself: pyiceberg's filters on it would miss rows. Use bucket(N, %s)",
+          column, column);
     }
     return new Term(
         source.fieldId(),

@@ -79,8 +79,8 @@ public record ManifestDescriptor(
         partitions);
   }
 
-  /** Returns whether any entry is not DELETED. */
-  public boolean hasLiveFiles() {
-    return addedFileCount > 0 || existingFileCount > 0;
+  /** Returns the number of entries that are not DELETED. */
+  public long countLiveFiles() {
+    return (long) addedFileCount + existingFileCount;
   }
 }

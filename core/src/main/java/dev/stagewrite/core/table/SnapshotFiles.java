@@ -1,5 +1,6 @@
 package dev.stagewrite.core.table;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ObjectStore;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFiles;
@@ -63,11 +65,31 @@ public final class SnapshotFiles {
    * Snapshot.allManifests}, it caches nothing.
    */
   public static List<ManifestDescriptor> readManifestList(ObjectStore store, Snapshot snapshot) {
-    return SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
-        .allManifests(new StoreFileIo(store))
-        .stream()
-        .map(ManifestDescriptor::of)
-        .toList();
+    List<ManifestDescriptor> manifests =
+        SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
+            .allManifests(new StoreFileIo(store))
+            .stream()
+            .map(ManifestDescriptor::of)
+            .toList();
+    checkFileCount(
+        snapshot.manifestListLocation(),
+        manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum(),
+        Long.parseLong(snapshot.summary().get("total-data-files")));
+    return manifests;
+  }
+
+  /**
+   * Passes the location of each live file of a manifest to {@code consumer}, without decoding
+   * partitions or statistics.
+   */
+  public static void forEachLiveLocation(
+      ManifestDescriptor manifest, byte[] content, Consumer<String> consumer) {
+    readManifest(
+        manifest,
+        content,
+        PartitionSpec.unpartitioned(),
+        List.of(DataFile.FILE_PATH.name()),
+        file -> consumer.accept(file.location()));
   }
 
   /**
@@ -79,13 +101,46 @@ public final class SnapshotFiles {
       byte[] content,
       PartitionSpec spec,
       Consumer<DataFile> consumer) {
-    FileIO fileIo = new StoreFileIo(location -> content);
+    readManifest(manifest, content, spec, List.of("*"), consumer);
+  }
+
+  private static void readManifest(
+      ManifestDescriptor manifest,
+      byte[] content,
+      PartitionSpec spec,
+      List<String> columns,
+      Consumer<DataFile> consumer) {
+    long fileCount = 0;
     try (ManifestReader<DataFile> reader =
         ManifestFiles.read(
-            new ManifestFileView(manifest), fileIo, Map.of(manifest.specId(), spec))) {
-      reader.forEach(consumer);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read manifest " + manifest.location(), e);
+                new ManifestFileView(manifest),
+                new StoreFileIo(location -> content),
+                Map.of(manifest.specId(), spec))
+            .select(columns)) {
+      for (DataFile file : reader) {
+        consumer.accept(file);
+        fileCount++;
+      }
+    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Cannot read manifest " + manifest.location() + ": " + e.getMessage(),
+          e);
+    }
+    checkFileCount(manifest.location().uri(), fileCount, manifest.countLiveFiles());
+  }
+
+  /**
+   * Avro reads a truncated file as a shorter one, whose missing entries would look unreferenced.
+   */
+  private static void checkFileCount(String location, long fileCount, long expectedCount) {
+    if (fileCount != expectedCount) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "%s is corrupt: it lists %d data files; expected %d",
+          location,
+          fileCount,
+          expectedCount);
     }
   }
 }

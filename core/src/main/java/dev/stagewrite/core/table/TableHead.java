@@ -1,11 +1,16 @@
 package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -91,5 +96,22 @@ public record TableHead(String pointerValue, String pointerEtag, TableMetadata m
         Math.toIntExact(getCurrentVersion() + 1),
         Math.toIntExact(metadata.lastSequenceNumber() + 1));
     return versions;
+  }
+
+  /** Returns the spec of a retained snapshot's files, bound to that snapshot's schema. */
+  public PartitionSpec getSpec(Snapshot snapshot) {
+    return metadata
+        .spec(Integer.parseInt(snapshot.summary().get(SPEC_ID_PROPERTY)))
+        .toUnbound()
+        .bind(metadata.schemasById().get(snapshot.schemaId()));
+  }
+
+  /** Returns the names of the current metadata file and of those in its log. */
+  public Set<String> getMetadataFileNames() {
+    return Stream.concat(
+            Stream.of(metadata.metadataFileLocation()),
+            metadata.previousFiles().stream().map(TableMetadata.MetadataLogEntry::file))
+        .map(location -> Location.parse(location).getName())
+        .collect(Collectors.toSet());
   }
 }

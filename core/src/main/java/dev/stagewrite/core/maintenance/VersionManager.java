@@ -1,0 +1,261 @@
+package dev.stagewrite.core.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.MetadataEditor;
+import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires, restores and tags a table's versions. Each change is one conditional pointer update,
+ * checked again on every try; none deletes a file.
+ */
+public final class VersionManager {
+  private static final Pattern TAG_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+  /** The versions that an expiry dropped and kept, in ascending order. */
+  public record ExpiryReport(
+      boolean isDryRun, List<Long> expiredVersions, List<Long> retainedVersions) {}
+
+  /** The current version before and after a rollback. */
+  public record RollbackReport(boolean isDryRun, long previousVersion, long version) {}
+
+  /** A tag that was created or deleted. */
+  public record TagReport(boolean isDryRun, String name, long version) {}
+
+  /** An edit of the metadata, null if none is needed, and its report. */
+  private record Change<T>(T report, @Nullable Consumer<MetadataEditor> edit) {}
+
+  private final Table table;
+
+  public VersionManager(Table table) {
+    this.table = table;
+  }
+
+  /**
+   * Drops the versions that were superseded at least {@code olderThan} ago. It keeps tagged
+   * versions, and the {@code retainLast} versions that were current most recently.
+   */
+  public ExpiryReport expireVersions(Duration olderThan, int retainLast, boolean isDryRun) {
+    if (retainLast < 1 || olderThan.isNegative()) {
+      throw StagewriteException.ofInvalidInput(
+          "Expiry needs retainLast >= 1 and olderThan >= 0, but retainLast=%d and olderThan=%s",
+          retainLast, olderThan);
+    }
+    return applyChange(
+        isDryRun,
+        head -> {
+          List<Snapshot> expired = selectExpiredSnapshots(head.metadata(), olderThan, retainLast);
+          Set<Long> expiredIds =
+              expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
+          Map<Boolean, List<Long>> versions =
+              head.metadata().snapshots().stream()
+                  .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+                  .collect(
+                      Collectors.partitioningBy(
+                          snapshot -> expiredIds.contains(snapshot.snapshotId()),
+                          Collectors.mapping(Snapshot::sequenceNumber, Collectors.toList())));
+          return new Change<>(
+              new ExpiryReport(
+                  isDryRun,
+                  requireNonNull(versions.get(true)),
+                  requireNonNull(versions.get(false))),
+              expired.isEmpty()
+                  ? null
+                  : editor -> {
+                    // The snapshot is the only evidence that a COMMITTING job was published, so its
+                    // state must record that first.
+                    table
+                        .getEnvironment()
+                        .parallelism()
+                        .forEach(
+                            expired,
+                            snapshot ->
+                                recordPublication(
+                                    snapshot.summary().get(TableHead.JOB_ID_PROPERTY)));
+                    editor.removeSnapshots(expiredIds);
+                  });
+        });
+  }
+
+  /**
+   * Makes a retained version current again, with its schema and partitioning.
+   *
+   * @throws StagewriteException CONFLICT if the table's data changes during the call
+   */
+  public RollbackReport rollBack(long version, boolean isDryRun) {
+    TableHead firstHead = table.loadHead();
+    long previousVersion = firstHead.getCurrentVersion();
+    return applyChange(
+        isDryRun,
+        head -> {
+          Snapshot target = head.getSnapshot(version);
+          if (head.getCurrentVersion() != previousVersion
+              || head.metadata().lastSequenceNumber()
+                  != firstHead.metadata().lastSequenceNumber()) {
+            throw StagewriteException.of(
+                ErrorCode.CONFLICT,
+                "Rollback from version %d to version %d refused: the table's data changed meanwhile, and it is at version %d",
+                previousVersion,
+                version,
+                head.getCurrentVersion());
+          }
+          return new Change<>(
+              new RollbackReport(isDryRun, previousVersion, version),
+              version == previousVersion
+                  ? null
+                  : editor -> editor.restoreSnapshot(head.metadata(), target));
+        });
+  }
+
+  /**
+   * Tags a retained version, or the current one if {@code version} is null. A name that tags
+   * another version is refused.
+   */
+  public TagReport createTag(String name, @Nullable Long version, boolean isDryRun) {
+    if (!TAG_PATTERN.matcher(name).matches() || name.equals(SnapshotRef.MAIN_BRANCH)) {
+      throw StagewriteException.ofInvalidInput(
+          "Tag name '%s' is invalid: expected 1 to 128 letters, digits, dots, hyphens or underscores, starting with a letter or digit, and not 'main'",
+          name);
+    }
+    long targetVersion = version != null ? version : table.loadHead().getCurrentVersion();
+    return applyChange(
+        isDryRun,
+        head -> {
+          long snapshotId = head.getSnapshot(targetVersion).snapshotId();
+          SnapshotRef existing = head.metadata().ref(name);
+          if (existing != null && existing.snapshotId() != snapshotId) {
+            throw StagewriteException.ofInvalidInput(
+                "Tag '%s' already names version %d. Delete it first",
+                name, head.metadata().snapshot(existing.snapshotId()).sequenceNumber());
+          }
+          return new Change<>(
+              new TagReport(isDryRun, name, targetVersion),
+              existing != null ? null : editor -> editor.setTag(name, snapshotId));
+        });
+  }
+
+  /** Deletes a tag, after which its version can expire. */
+  public TagReport deleteTag(String name, boolean isDryRun) {
+    return applyChange(
+        isDryRun,
+        head -> {
+          SnapshotRef existing = head.metadata().ref(name);
+          if (existing == null || !existing.isTag()) {
+            throw StagewriteException.ofInvalidInput(
+                "Table %s has no tag '%s'", table.getLocation(), name);
+          }
+          return new Change<>(
+              new TagReport(
+                  isDryRun, name, head.metadata().snapshot(existing.snapshotId()).sequenceNumber()),
+              editor -> editor.removeTag(name));
+        });
+  }
+
+  private List<Snapshot> selectExpiredSnapshots(
+      TableMetadata metadata, Duration olderThan, int retainLast) {
+    List<HistoryEntry> log = metadata.snapshotLog();
+    Map<Long, Integer> lastLogIndexes = new HashMap<>();
+    IntStream.range(0, log.size())
+        .forEach(index -> lastLogIndexes.put(log.get(index).snapshotId(), index));
+    // A snapshot whose entries an earlier expiry removed was superseded no later than the first
+    // remaining entry.
+    Function<Snapshot, Integer> getSuccessorIndex =
+        snapshot -> lastLogIndexes.getOrDefault(snapshot.snapshotId(), -1) + 1;
+    Set<Long> referencedIds =
+        metadata.refs().values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
+    // Timestamps in metadata never decrease, so they can be ahead of this clock.
+    long nowMillis = table.getEnvironment().clock().millis();
+    return metadata.snapshots().stream()
+        .sorted(
+            Comparator.comparing(getSuccessorIndex)
+                .thenComparingLong(Snapshot::sequenceNumber)
+                .reversed())
+        .skip(retainLast)
+        .filter(
+            snapshot ->
+                !referencedIds.contains(snapshot.snapshotId())
+                    && Math.max(
+                            0,
+                            nowMillis
+                                - log.get(getSuccessorIndex.apply(snapshot)).timestampMillis())
+                        >= olderThan.toMillis())
+        .toList();
+  }
+
+  private void recordPublication(@Nullable String jobId) {
+    if (jobId != null) {
+      JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+      if (stateMachine.findState().filter(found -> !found.state().hasEnded()).isPresent()) {
+        stateMachine.resolveState();
+      }
+    }
+  }
+
+  private <T> T applyChange(boolean isDryRun, Function<TableHead, Change<T>> planChange) {
+    while (true) {
+      TableHead head = table.loadHead();
+      Change<T> change = planChange.apply(head);
+      Consumer<MetadataEditor> edit = change.edit();
+      if (isDryRun || edit == null) {
+        return change.report();
+      }
+      MetadataEditor editor = new MetadataEditor(table, head);
+      edit.accept(editor);
+      PointerUpdate update = table.prepareUpdate(head);
+      Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
+      table.writeFile(metadataFile, editor.encodeMetadata(metadataFile));
+      if (publishUpdate(head, update, metadataFile)) {
+        return change.report();
+      }
+    }
+  }
+
+  /**
+   * Returns false only if the update can never apply. A refusal may answer a resend of the update,
+   * so the metadata log decides.
+   */
+  private boolean publishUpdate(TableHead base, PointerUpdate update, Location metadataFile) {
+    try {
+      if (table.applyUpdate(update)) {
+        return true;
+      }
+      TableHead head = table.loadHead();
+      Set<String> names = head.getMetadataFileNames();
+      if (head.getNumber() - base.getNumber() > names.size()) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE, "The metadata log no longer reaches back to %s", metadataFile);
+      }
+      return names.contains(metadataFile.getName());
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The outcome of the change is unknown: "
+              + e.getMessage()
+              + ". To see it, run: stagewrite history --table "
+              + table.getLocation(),
+          e);
+    }
+  }
+}
