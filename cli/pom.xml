@@ -9,6 +9,10 @@
   <artifactId>stagewrite-cli</artifactId>
   <description>The command line, the local cluster launcher and the demo.</description>
 
+  <properties>
+    <distribution.skip>true</distribution.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.stagewrite</groupId>
@@ -50,6 +54,38 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <descriptors>
+            <descriptor>src/assembly/distribution.xml</descriptor>
+          </descriptors>
+          <finalName>stagewrite-${project.version}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+          <skipAssembly>${distribution.skip}</skipAssembly>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Builds target/stagewrite-VERSION.tar.gz. -->
+    <profile>
+      <id>distribution</id>
+      <properties>
+        <distribution.skip>false</distribution.skip>
+      </properties>
+    </profile>
+  </profiles>
 </project>

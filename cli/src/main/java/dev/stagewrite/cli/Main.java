@@ -1,44 +1,118 @@
 package dev.stagewrite.cli;
 
+import dev.stagewrite.cli.job.JobCommand;
 import dev.stagewrite.cli.job.RunCommand;
 import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
 import dev.stagewrite.cli.node.StoreCommand;
 import dev.stagewrite.cli.node.WorkerCommand;
+import dev.stagewrite.cli.table.ExpireCommand;
+import dev.stagewrite.cli.table.FilesCommand;
+import dev.stagewrite.cli.table.GcCommand;
+import dev.stagewrite.cli.table.HistoryCommand;
+import dev.stagewrite.cli.table.RollbackCommand;
+import dev.stagewrite.cli.table.TagCommand;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The entry point of {@code bin/stagewrite}. */
 @Command(
     name = "stagewrite",
-    mixinStandardHelpOptions = true,
-    scope = CommandLine.ScopeType.INHERIT,
     version = "stagewrite 0.1.0",
+    synopsisSubcommandLabel = "COMMAND",
     description = "Publishes one parallel SQL query as one Apache Iceberg table version.",
-    subcommands = {
-      RunCommand.class,
-      ClusterCommand.class,
-      StoreCommand.class,
-      CoordinatorCommand.class,
-      WorkerCommand.class
+    footer = {
+      "",
+      "Examples:",
+      "  stagewrite demo",
+      "  stagewrite run --sql 'SELECT * FROM events' --input events=data/ --table out/",
+      "",
+      "Exit codes: 0 success; 1 failure; 2 invalid usage, query or input; 3 batches missing; 4 conflict; 5 commit outcome unknown; 6 verification mismatch."
     })
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          RunCommand.class,
+          JobCommand.class,
+          HistoryCommand.class,
+          FilesCommand.class,
+          RollbackCommand.class,
+          TagCommand.class,
+          ExpireCommand.class,
+          GcCommand.class,
+          ClusterCommand.class,
+          StoreCommand.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class,
+          CompletionCommand.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean isHelpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the release.")
+  boolean isVersionRequested;
+
   private Main() {}
 
   /** Runs one command and exits with its code. */
   public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new Main())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExpandAtFiles(false)
-            .setExecutionExceptionHandler(
-                (failure, command, parsed) -> {
-                  command
-                      .getErr()
-                      .println("error: " + StagewriteException.describeFailure(failure));
-                  return StagewriteException.getCodeOf(failure).getExitCode();
-                })
-            .execute(arguments));
+    System.exit(runCommand(arguments));
+  }
+
+  /** Runs one command and returns its exit code. */
+  public static int runCommand(String... arguments) {
+    // Building the model of every command takes longer than a small job on a cluster.
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    return createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
+  }
+
+  static CommandLine createCommandLine() {
+    return createCommandLine(COMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    commands.forEach(commandLine::addSubcommand);
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(
+            (failure, unused) -> {
+              PrintWriter error = failure.getCommandLine().getErr();
+              error.println("error: " + failure.getMessage());
+              CommandLine.UnmatchedArgumentException.printSuggestions(failure, error);
+              error.println(
+                  "See '"
+                      + failure.getCommandLine().getCommandSpec().qualifiedName()
+                      + " --help'.");
+              return ErrorCode.INVALID_INPUT.getExitCode();
+            })
+        .setExecutionExceptionHandler(
+            (failure, command, unused) -> {
+              command.getErr().println("error: " + StagewriteException.describeFailure(failure));
+              if (System.getenv("STAGEWRITE_STACK_TRACE") != null) {
+                failure.printStackTrace(command.getErr());
+              }
+              return StagewriteException.getCodeOf(failure).getExitCode();
+            });
   }
 }

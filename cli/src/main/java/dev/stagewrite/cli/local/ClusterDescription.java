@@ -1,14 +1,15 @@
 package dev.stagewrite.cli.local;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The content of {@code cluster.json}.
  *
@@ -22,32 +23,82 @@ record ClusterDescription(int formatVersion, List<Node> nodes, Map<String, Strin
 
   /** Lays out a new cluster below {@code root}, on free ports and with random credentials. */
   static ClusterDescription create(Path root, ClusterSize size) {
-    int storePort = Ports.findFreeRange(size.storeCount() * PORTS_PER_STORE + size.coordinatorCount() + size.workerCount());
+    int storePort =
+        Ports.findFreeRange(
+            size.storeCount() * PORTS_PER_STORE + size.coordinatorCount() + size.workerCount());
     int coordinatorPort = storePort + size.storeCount() * PORTS_PER_STORE;
     int workerPort = coordinatorPort + size.coordinatorCount();
-    String peers = IntStream.range(0, size.storeCount()).mapToObj(index -> HOST + ":" + (storePort + index * PORTS_PER_STORE + 1)).collect(Collectors.joining(","));
+    String peers =
+        IntStream.range(0, size.storeCount())
+            .mapToObj(index -> HOST + ":" + (storePort + index * PORTS_PER_STORE + 1))
+            .collect(Collectors.joining(","));
     List<Node> nodes = new ArrayList<>();
     for (int index = 0; index < size.storeCount(); index++) {
-      List<String> arguments = new ArrayList<>(List.of("--directory", root.resolve("store-" + index).toString()));
-      if (size.storeCount() > 1) { arguments.addAll(List.of("--peers", peers, "--node-index", String.valueOf(index))); }
+      List<String> arguments =
+          new ArrayList<>(List.of("--directory", root.resolve("store-" + index).toString()));
+      if (size.storeCount() > 1) {
+        arguments.addAll(List.of("--peers", peers, "--node-index", String.valueOf(index)));
+      }
       nodes.add(createNode(root, "store", index, storePort + index * PORTS_PER_STORE, arguments));
     }
-    for (int index = 0; index < size.coordinatorCount(); index++) { nodes.add(createNode(root, "coordinator", index, coordinatorPort + index, List.of())); }
-    for (int index = 0; index < size.workerCount(); index++) {
-      nodes.add(createNode(root, "worker", index, workerPort + index, List.of("--directory", root.resolve("worker-" + index).toString(), "--slots", String.valueOf(size.slotsPerWorker()))));
+    for (int index = 0; index < size.coordinatorCount(); index++) {
+      nodes.add(createNode(root, "coordinator", index, coordinatorPort + index, List.of()));
     }
-    return new ClusterDescription(FORMAT_VERSION, nodes, new TreeMap<>(Map.of(
-        "AWS_ENDPOINT_URL", nodes.get(0).endpoint(), "STAGEWRITE_S3_ENDPOINTS", joinEndpoints(nodes, "store"),
-        "AWS_ACCESS_KEY_ID", "stagewrite", "AWS_SECRET_ACCESS_KEY", UUID.randomUUID().toString(), "AWS_REGION", "us-east-1", "AWS_EC2_METADATA_DISABLED", "true",
-        "STAGEWRITE_COORDINATORS", joinEndpoints(nodes, "coordinator"), "STAGEWRITE_TOKEN", UUID.randomUUID().toString(), "STAGEWRITE_READ_TOKEN", UUID.randomUUID().toString())));
+    for (int index = 0; index < size.workerCount(); index++) {
+      nodes.add(
+          createNode(
+              root,
+              "worker",
+              index,
+              workerPort + index,
+              List.of(
+                  "--directory",
+                  root.resolve("worker-" + index).toString(),
+                  "--slots",
+                  String.valueOf(size.slotsPerWorker()))));
+    }
+    return new ClusterDescription(
+        FORMAT_VERSION,
+        nodes,
+        new TreeMap<>(
+            Map.of(
+                "AWS_ENDPOINT_URL",
+                nodes.get(0).endpoint(),
+                "STAGEWRITE_S3_ENDPOINTS",
+                joinEndpoints(nodes, "store"),
+                "AWS_ACCESS_KEY_ID",
+                "stagewrite",
+                "AWS_SECRET_ACCESS_KEY",
+                UUID.randomUUID().toString(),
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_EC2_METADATA_DISABLED",
+                "true",
+                "STAGEWRITE_COORDINATORS",
+                joinEndpoints(nodes, "coordinator"),
+                "STAGEWRITE_TOKEN",
+                UUID.randomUUID().toString(),
+                "STAGEWRITE_READ_TOKEN",
+                UUID.randomUUID().toString())));
   }
 
-  private static Node createNode(Path root, String role, int index, int port, List<String> arguments) {
+  private static Node createNode(
+      Path root, String role, int index, int port, List<String> arguments) {
     String name = role + "-" + index;
-    return new Node(role, name, 0, "http://" + HOST + ":" + port, root.resolve(name).toString(), Stream.concat(Stream.of(role, "--port", String.valueOf(port)), arguments.stream()).toList());
+    return new Node(
+        role,
+        name,
+        0,
+        "http://" + HOST + ":" + port,
+        root.resolve(name).toString(),
+        Stream.concat(Stream.of(role, "--port", String.valueOf(port)), arguments.stream())
+            .toList());
   }
 
   private static String joinEndpoints(List<Node> nodes, String role) {
-    return nodes.stream().filter(node -> node.role().equals(role)).map(Node::endpoint).collect(Collectors.joining(","));
+    return nodes.stream()
+        .filter(node -> node.role().equals(role))
+        .map(Node::endpoint)
+        .collect(Collectors.joining(","));
   }
 }

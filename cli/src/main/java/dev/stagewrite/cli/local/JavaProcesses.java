@@ -1,30 +1,43 @@
 package dev.stagewrite.cli.local;
 
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.lang.management.ManagementFactory;
+
 /** Runs Stagewrite commands as child processes of this JVM. */
 public final class JavaProcesses {
-  private static final List<String> INHERITED_OPTION_PREFIXES = List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Djava.library.path=", "-Dstagewrite.native");
+  private static final List<String> INHERITED_OPTION_PREFIXES =
+      List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Djava.library.path=", "-Dstagewrite.native");
 
   private JavaProcesses() {}
 
   /**
-   * Prepares {@code stagewrite arguments} with this JVM's class path. The child sees {@code variables}
-   * and none of this process's own {@code AWS_*} or {@code STAGEWRITE_*} variables, which may name another cluster.
+   * Prepares {@code stagewrite arguments} with this JVM's class path. The child sees {@code
+   * variables} and none of this process's own {@code AWS_*} or {@code STAGEWRITE_*} variables,
+   * which may name another cluster.
    */
-  public static ProcessBuilder prepareCommand(List<String> jvmOptions, List<String> arguments, Map<String, String> variables) {
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+  public static ProcessBuilder prepareCommand(
+      List<String> jvmOptions, List<String> arguments, Map<String, String> variables) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(jvmOptions);
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream().filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith)).forEach(command::add);
-    command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-Dfile.encoding=UTF-8", "dev.stagewrite.cli.Main"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith))
+        .forEach(command::add);
+    command.addAll(
+        List.of("-XX:+ExitOnOutOfMemoryError", "-Dfile.encoding=UTF-8", "dev.stagewrite.cli.Main"));
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
-    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_") || name.startsWith("STAGEWRITE_"));
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith("AWS_") || name.startsWith("STAGEWRITE_"));
     builder.environment().putAll(variables);
-    // In the environment, because the operating system truncates the command line that identifies a node.
+    // In the environment, because the operating system truncates the command line that identifies a
+    // node.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
   }

@@ -1,26 +1,32 @@
 package dev.stagewrite.cli.local;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.stagewrite.core.Json;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import static java.util.Objects.requireNonNull;
-/** Starts, inspects and stops the processes of a cluster whose files are in one directory. Not thread-safe. */
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Starts, inspects and stops the processes of a cluster whose files are in one directory. Not
+ * thread-safe.
+ */
 public final class LocalCluster implements AutoCloseable {
   private static final String DESCRIPTION_FILE = "cluster.json";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Map<String, String> HEAP_BY_ROLE = Map.of("store", "-Xmx1g", "coordinator", "-Xmx512m", "worker", "-Xmx1g");
+  private static final Map<String, String> HEAP_BY_ROLE =
+      Map.of("store", "-Xmx1g", "coordinator", "-Xmx512m", "worker", "-Xmx1g");
   private final Path directory;
   private final Map<String, String> variables;
   private final List<Node> nodes;
@@ -35,43 +41,66 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Creates the cluster unless it exists, starts the nodes that are down, and returns when all are
-   * ready. An existing cluster keeps its size. If a new cluster fails to start, its nodes are stopped.
+   * ready. An existing cluster keeps its size. If a new cluster fails to start, its nodes are
+   * stopped.
    */
   public static LocalCluster start(Path directory, ClusterSize size) throws IOException {
     Path root = Files.createDirectories(directory).toRealPath();
     boolean isNew = !exists(root);
-    LocalCluster cluster = isNew ? new LocalCluster(root, ClusterDescription.create(root, size)) : open(root);
+    LocalCluster cluster =
+        isNew ? new LocalCluster(root, ClusterDescription.create(root, size)) : open(root);
     try {
       cluster.startMissingNodes();
     } catch (IOException | RuntimeException e) {
-      if (isNew) { cluster.close(); }
+      if (isNew) {
+        cluster.close();
+      }
       throw e;
     }
     return cluster;
   }
 
   /** Returns whether a cluster was created in {@code directory}. */
-  public static boolean exists(Path directory) { return Files.exists(directory.resolve(DESCRIPTION_FILE)); }
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(DESCRIPTION_FILE));
+  }
 
   /** Opens an existing cluster without starting anything. */
   public static LocalCluster open(Path directory) throws IOException {
-    if (!exists(directory)) { throw StagewriteException.ofInvalidInput("No cluster in %s: %s does not exist", directory, DESCRIPTION_FILE); }
-    ClusterDescription description = Json.decodeValue(Files.readAllBytes(directory.resolve(DESCRIPTION_FILE)), ClusterDescription.class);
+    if (!exists(directory)) {
+      throw StagewriteException.ofInvalidInput(
+          "No cluster in %s: %s does not exist", directory, DESCRIPTION_FILE);
+    }
+    ClusterDescription description =
+        Json.decodeValue(
+            Files.readAllBytes(directory.resolve(DESCRIPTION_FILE)), ClusterDescription.class);
     if (description.formatVersion() != ClusterDescription.FORMAT_VERSION) {
-      throw StagewriteException.ofInvalidInput("%s has formatVersion=%d; expected %d", directory.resolve(DESCRIPTION_FILE), description.formatVersion(), ClusterDescription.FORMAT_VERSION);
+      throw StagewriteException.ofInvalidInput(
+          "%s has formatVersion=%d; expected %d",
+          directory.resolve(DESCRIPTION_FILE),
+          description.formatVersion(),
+          ClusterDescription.FORMAT_VERSION);
     }
     return new LocalCluster(directory, description);
   }
 
   /** Returns the environment variables with which clients reach this cluster. */
-  public Map<String, String> getVariables() { return variables; }
+  public Map<String, String> getVariables() {
+    return variables;
+  }
 
-  public List<Node> getNodes() { return List.copyOf(nodes); }
+  public List<Node> getNodes() {
+    return List.copyOf(nodes);
+  }
 
   /** Returns the nodes of one role: store, coordinator or worker. */
-  public List<Node> getNodes(String role) { return nodes.stream().filter(node -> node.role().equals(role)).toList(); }
+  public List<Node> getNodes(String role) {
+    return nodes.stream().filter(node -> node.role().equals(role)).toList();
+  }
 
-  public AdminClient getAdminClient() { return adminClient; }
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
 
   /** Starts each node that is not running, and waits until every node is ready. */
   public void startMissingNodes() throws IOException {
@@ -80,8 +109,18 @@ public final class LocalCluster implements AutoCloseable {
     for (Node node : nodes) {
       while (adminClient.readStatus(node).state() != AdminClient.State.READY) {
         // A node that waits for a dead one never becomes ready, so any exit ends the wait.
-        Node failedNode = nodes.stream().filter(other -> ProcessHandle.of(other.pid()).isEmpty()).findFirst().orElse(System.nanoTime() > deadlineNanos ? node : null);
-        if (failedNode != null) { throw StagewriteException.of(ErrorCode.FAILURE, "Node %s did not become ready; see %s", failedNode.name(), getLogFile(failedNode)); }
+        Node failedNode =
+            nodes.stream()
+                .filter(other -> ProcessHandle.of(other.pid()).isEmpty())
+                .findFirst()
+                .orElse(System.nanoTime() > deadlineNanos ? node : null);
+        if (failedNode != null) {
+          throw StagewriteException.of(
+              ErrorCode.FAILURE,
+              "Node %s did not become ready; see %s",
+              failedNode.name(),
+              getLogFile(failedNode));
+        }
         Sleeper.SYSTEM.sleep(POLL_INTERVAL);
       }
     }
@@ -91,34 +130,65 @@ public final class LocalCluster implements AutoCloseable {
   public void launchMissingNodes() throws IOException {
     try {
       for (int index = 0; index < nodes.size(); index++) {
-        if (nodes.get(index).findProcess().isEmpty()) { nodes.set(index, launchNode(nodes.get(index))); }
+        if (nodes.get(index).findProcess().isEmpty()) {
+          nodes.set(index, launchNode(nodes.get(index)));
+        }
       }
     } finally {
-      writePrivateFile(DESCRIPTION_FILE, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(new ClusterDescription(ClusterDescription.FORMAT_VERSION, nodes, variables)));
+      writePrivateFile(
+          DESCRIPTION_FILE,
+          Json.MAPPER
+              .writerWithDefaultPrettyPrinter()
+              .writeValueAsString(
+                  new ClusterDescription(ClusterDescription.FORMAT_VERSION, nodes, variables)));
     }
-    writePrivateFile("cluster.env", variables.entrySet().stream().map(entry -> "export " + entry.getKey() + "=" + entry.getValue() + "\n").collect(Collectors.joining()));
+    writePrivateFile(
+        "cluster.env",
+        variables.entrySet().stream()
+            .map(entry -> "export " + entry.getKey() + "=" + entry.getValue() + "\n")
+            .collect(Collectors.joining()));
   }
 
   private Node launchNode(Node node) throws IOException {
-    ProcessBuilder builder = JavaProcesses.prepareCommand(List.of(node.getProcessMarker(), requireNonNull(HEAP_BY_ROLE.get(node.role()))), node.arguments(), variables);
-    return node.withPid(builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile())).start().pid());
+    ProcessBuilder builder =
+        JavaProcesses.prepareCommand(
+            List.of(node.getProcessMarker(), requireNonNull(HEAP_BY_ROLE.get(node.role()))),
+            node.arguments(),
+            variables);
+    return node.withPid(
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
+            .start()
+            .pid());
   }
 
-  private Path getLogFile(Node node) { return directory.resolve(node.name() + ".log"); }
+  private Path getLogFile(Node node) {
+    return directory.resolve(node.name() + ".log");
+  }
 
   /** Replaces a file atomically. Only the owner can read it, because it holds credentials. */
   private void writePrivateFile(String name, String content) throws IOException {
-    Files.move(Files.writeString(Files.createTempFile(directory, name, ".tmp"), content), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        Files.writeString(Files.createTempFile(directory, name, ".tmp"), content),
+        directory.resolve(name),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Stops every node, workers first, with SIGTERM and after a timeout with SIGKILL. The data stays. */
-  @Override public void close() {
+  /**
+   * Stops every node, workers first, with SIGTERM and after a timeout with SIGKILL. The data stays.
+   */
+  @Override
+  public void close() {
     for (String role : List.of("worker", "coordinator", "store")) {
       List<Node> stoppingNodes = getNodes(role);
       stoppingNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
       long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
       while (stoppingNodes.stream().anyMatch(node -> node.findProcess().isPresent())) {
-        if (System.nanoTime() > deadlineNanos) { stoppingNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly)); }
+        if (System.nanoTime() > deadlineNanos) {
+          stoppingNodes.forEach(
+              node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+        }
         Sleeper.SYSTEM.sleep(POLL_INTERVAL);
       }
     }

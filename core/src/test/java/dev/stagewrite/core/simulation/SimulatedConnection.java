@@ -1,21 +1,24 @@
 package dev.stagewrite.core.simulation;
 
-import java.util.Comparator;
 import dev.stagewrite.core.ErrorCode;
-import java.util.function.Function;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
-import java.util.List;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
-import java.util.random.RandomGenerator;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
-import dev.stagewrite.core.StagewriteException;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-/** One actor's connection to the store. Every request is a scheduling point and may suffer a fault. */
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One actor's connection to the store. Every request is a scheduling point and may suffer a fault.
+ */
 final class SimulatedConnection extends InterceptingObjectStore {
   private static final int LONG_PAUSE_MILLIS = 3000;
   // The protocol's decisions are made at these two objects, so faults concentrate on them.
@@ -33,35 +36,64 @@ final class SimulatedConnection extends InterceptingObjectStore {
     this.random = world.random();
   }
 
-  @Override protected <T> T intercept(Operation operation, Location location, Function<ObjectStore, T> request) {
-    int factor = location.getName().equals("state") || location.getName().equals("version-hint.text") ? CRITICAL_OBJECT_FACTOR : 1;
+  @Override
+  protected <T> T intercept(
+      Operation operation, Location location, Function<ObjectStore, T> request) {
+    int factor =
+        location.getName().equals("state") || location.getName().equals("version-hint.text")
+            ? CRITICAL_OBJECT_FACTOR
+            : 1;
     hasCrashed |= occurs(faults.crash() * factor);
-    if (hasCrashed) { throw new Scheduler.Crash(); }
-    world.scheduler().pause(1 + random.nextInt(occurs(faults.longPause() * factor) ? LONG_PAUSE_MILLIS : 10));
+    if (hasCrashed) {
+      throw new Scheduler.Crash();
+    }
+    world
+        .scheduler()
+        .pause(1 + random.nextInt(occurs(faults.longPause() * factor) ? LONG_PAUSE_MILLIS : 10));
     String description = actorName + " " + operation + " " + location;
-    if (occurs(faults.refusal())) { throw reportFault(description, "refused"); }
+    if (occurs(faults.refusal())) {
+      throw reportFault(description, "refused");
+    }
     boolean isWrite = operation == Operation.PUT || operation == Operation.DELETE;
     if (isWrite && occurs(faults.lateWrite())) {
-      world.scheduler().startActor(random.nextInt(LONG_PAUSE_MILLIS), () -> applyRequest(description + " (late)", request));
+      world
+          .scheduler()
+          .startActor(
+              random.nextInt(LONG_PAUSE_MILLIS),
+              () -> applyRequest(description + " (late)", request));
       throw reportFault(description, "delayed");
     }
     T result = applyRequest(description, request);
-    if (isWrite && occurs(faults.lostResponse())) { throw reportFault(description, "response lost"); }
+    if (isWrite && occurs(faults.lostResponse())) {
+      throw reportFault(description, "response lost");
+    }
     return result;
   }
 
-  /** A stale listing omits existing keys, shows deleted ones, and is cut into short and empty pages. */
-  @Override public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
-    if (occurs(faults.staleListing() / 4)) { return new ListPage(List.of(), List.of(), token == null ? prefix + "/" : token); }
+  /**
+   * A stale listing omits existing keys, shows deleted ones, and is cut into short and empty pages.
+   */
+  @Override
+  public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
+    if (occurs(faults.staleListing() / 4)) {
+      return new ListPage(List.of(), List.of(), token == null ? prefix + "/" : token);
+    }
     ListPage page = super.listPage(prefix, depth, token);
-    if (!occurs(faults.staleListing())) { return page; }
+    if (!occurs(faults.staleListing())) {
+      return page;
+    }
     ListPage stalePage = world.store().getDeletedObjects().listPage(prefix, depth, token);
-    return new ListPage(drawSubset(page.objects(), stalePage.objects(), Comparator.comparing(ObjectInfo::location)), drawSubset(page.prefixes(), stalePage.prefixes(), Comparator.naturalOrder()), page.nextToken());
+    return new ListPage(
+        drawSubset(page.objects(), stalePage.objects(), Comparator.comparing(ObjectInfo::location)),
+        drawSubset(page.prefixes(), stalePage.prefixes(), Comparator.naturalOrder()),
+        page.nextToken());
   }
 
   private <T> List<T> drawSubset(List<T> current, List<T> deleted, Comparator<T> order) {
     Set<T> items = new TreeSet<>(order);
-    Stream.concat(current.stream(), deleted.stream()).filter(item -> random.nextInt(4) > 0).forEach(items::add);
+    Stream.concat(current.stream(), deleted.stream())
+        .filter(item -> random.nextInt(4) > 0)
+        .forEach(items::add);
     return List.copyOf(items);
   }
 
@@ -81,5 +113,7 @@ final class SimulatedConnection extends InterceptingObjectStore {
     return new StagewriteException(ErrorCode.STORE_UNAVAILABLE, fault, null);
   }
 
-  private boolean occurs(double probability) { return random.nextDouble() < probability; }
+  private boolean occurs(double probability) {
+    return random.nextDouble() < probability;
+  }
 }

@@ -1,14 +1,16 @@
 package dev.stagewrite.core.simulation;
 
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Table;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.List;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.job.WriteMode;
+
 /**
  * One seeded run of the production protocol code. Jobs and maintenance race on one table under
- * faults. Then the faults stop, every unfinished job must commit, and cleanup must leave nothing behind.
+ * faults. Then the faults stop, every unfinished job must commit, and cleanup must leave nothing
+ * behind.
  */
 final class Simulation {
   private static final int TRACE_TAIL_LENGTH = 120;
@@ -25,11 +27,20 @@ final class Simulation {
     this.startWindowMillis = 100 << world.random().nextInt(7);
   }
 
-  /** Runs the seed and returns its world. A failure names the replay command and the last requests. */
+  /**
+   * Runs the seed and returns its world. A failure names the replay command and the last requests.
+   */
   World runSeed() {
     try {
-      List<JobActors> jobs = IntStream.range(0, 2 + world.random().nextInt(3))
-          .mapToObj(index -> new JobActors(world, "job-" + index, WriteMode.values()[world.random().nextInt(WriteMode.values().length)])).toList();
+      List<JobActors> jobs =
+          IntStream.range(0, 2 + world.random().nextInt(3))
+              .mapToObj(
+                  index ->
+                      new JobActors(
+                          world,
+                          "job-" + index,
+                          WriteMode.values()[world.random().nextInt(WriteMode.values().length)]))
+              .toList();
       startFaultyActors(jobs);
       world.scheduler().runUntilIdle();
       world.scheduler().startActor(0, () -> finishWithoutFaults(jobs));
@@ -38,8 +49,16 @@ final class Simulation {
       return world;
     } catch (AssertionError e) {
       List<String> trace = world.trace();
-      throw new AssertionError(String.format("Seed %d failed: %s%nReplay: ./mvnw test -pl core -Dtest=SimulationTest -Dsimulation.first-seed=%d -Dsimulation.seed-count=1%n%s",
-          seed, e.getMessage(), seed, String.join("\n", trace.subList(Math.max(0, trace.size() - TRACE_TAIL_LENGTH), trace.size()))), e);
+      throw new AssertionError(
+          String.format(
+              "Seed %d failed: %s%nReplay: ./mvnw test -pl core -Dtest=SimulationTest -Dsimulation.first-seed=%d -Dsimulation.seed-count=1%n%s",
+              seed,
+              e.getMessage(),
+              seed,
+              String.join(
+                  "\n",
+                  trace.subList(Math.max(0, trace.size() - TRACE_TAIL_LENGTH), trace.size()))),
+          e);
     }
   }
 
@@ -47,11 +66,27 @@ final class Simulation {
     TableActors maintenance = new TableActors(world);
     for (JobActors job : jobs) {
       int startMillis = world.random().nextInt(startWindowMillis);
-      startActors("coordinator", 1 + world.random().nextInt(2), startMillis, 100, job::runCoordinator);
+      startActors(
+          "coordinator", 1 + world.random().nextInt(2), startMillis, 100, job::runCoordinator);
       startActors("worker", world.random().nextInt(3), startMillis, 100, job::runWorker);
-      startActors("committer", world.random().nextInt(3), startMillis, startWindowMillis, job::runCommitter);
-      startActors("aborter", world.random().nextInt(4) == 0 ? 1 : 0, startMillis, startWindowMillis, job::runAborter);
-      startActors("job-cleaner", world.random().nextInt(2), startMillis, startWindowMillis, table -> maintenance.runJobCleaner(table, job.jobId()));
+      startActors(
+          "committer",
+          world.random().nextInt(3),
+          startMillis,
+          startWindowMillis,
+          job::runCommitter);
+      startActors(
+          "aborter",
+          world.random().nextInt(4) == 0 ? 1 : 0,
+          startMillis,
+          startWindowMillis,
+          job::runAborter);
+      startActors(
+          "job-cleaner",
+          world.random().nextInt(2),
+          startMillis,
+          startWindowMillis,
+          table -> maintenance.runJobCleaner(table, job.jobId()));
     }
     int windowMillis = 2 * startWindowMillis + 500;
     startActors("cleaner", world.random().nextInt(5), 0, windowMillis, maintenance::runCleaner);
@@ -61,17 +96,23 @@ final class Simulation {
     startActors("reader", 1 + world.random().nextInt(3), 0, windowMillis, maintenance::runReader);
   }
 
-  private void startActors(String role, int count, int earliestMillis, int windowMillis, Consumer<Table> actor) {
+  private void startActors(
+      String role, int count, int earliestMillis, int windowMillis, Consumer<Table> actor) {
     for (int index = 0; index < count; index++) {
       String name = role + "-" + actorCount++;
-      world.scheduler().startActor(earliestMillis + world.random().nextInt(windowMillis), () -> {
-        try {
-          actor.accept(world.connectTable(name, faults));
-        } catch (StagewriteException e) {
-          // Any operation may be refused or cut off. The model checks what it did to the store.
-          world.recordEvent(name + " ended with " + e.getCode() + ": " + e.getMessage());
-        }
-      });
+      world
+          .scheduler()
+          .startActor(
+              earliestMillis + world.random().nextInt(windowMillis),
+              () -> {
+                try {
+                  actor.accept(world.connectTable(name, faults));
+                } catch (StagewriteException e) {
+                  // Any operation may be refused or cut off. The model checks what it did to the
+                  // store.
+                  world.recordEvent(name + " ended with " + e.getCode() + ": " + e.getMessage());
+                }
+              });
     }
   }
 

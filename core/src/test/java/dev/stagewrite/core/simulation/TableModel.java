@@ -1,40 +1,42 @@
 package dev.stagewrite.core.simulation;
 
-import java.util.ArrayList;
-import dev.stagewrite.core.table.ChecksumFile;
-import java.time.Clock;
-import java.util.stream.Collectors;
-import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.stagewrite.core.testing.InMemoryObjectStore;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.Json;
-import java.util.List;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stagewrite.core.Parallelism;
-import java.util.function.Predicate;
-import java.util.Set;
-import dev.stagewrite.core.Sleeper;
-import org.apache.iceberg.Snapshot;
+import dev.stagewrite.core.table.ChecksumFile;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotFiles;
-import java.util.SplittableRandom;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import dev.stagewrite.core.job.WriteMode;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
 /**
- * An observer that sees the store without faults and checks the promises at every change. It derives
- * what each version must contain from the writes that it saw, not from the committer's records.
+ * An observer that sees the store without faults and checks the promises at every change. It
+ * derives what each version must contain from the writes that it saw, not from the committer's
+ * records.
  */
 final class TableModel {
   private final InMemoryObjectStore objects;
@@ -55,22 +57,44 @@ final class TableModel {
 
   TableModel(InMemoryObjectStore objects) {
     this.objects = objects;
-    this.table = Table.at(new Environment(objects, Clock.systemUTC(), Sleeper.SYSTEM, new SplittableRandom(0), Parallelism.SEQUENTIAL), World.TABLE);
+    this.table =
+        Table.at(
+            new Environment(
+                objects,
+                Clock.systemUTC(),
+                Sleeper.SYSTEM,
+                new SplittableRandom(0),
+                Parallelism.SEQUENTIAL),
+            World.TABLE);
   }
 
-  void addWrittenFile(Location location, String attemptId, int partition) { writtenFiles.put(location, new WrittenFile(attemptId, partition)); }
+  void addWrittenFile(Location location, String attemptId, int partition) {
+    writtenFiles.put(location, new WrittenFile(attemptId, partition));
+  }
 
   /** Records that the user explicitly asked to commit a job on {@code version}. */
-  void allowBaseVersion(String jobId, long version) { allowedBaseVersions.computeIfAbsent(jobId, unused -> new HashSet<>()).add(version); }
+  void allowBaseVersion(String jobId, long version) {
+    allowedBaseVersions.computeIfAbsent(jobId, unused -> new HashSet<>()).add(version);
+  }
 
-  Map<String, Long> getPublishedVersions() { return publishedVersions; }
+  Map<String, Long> getPublishedVersions() {
+    return publishedVersions;
+  }
 
   /** Returns every version that was ever current, in order; 0 is the absent table. */
-  List<Long> getVisibleVersions() { return visibleVersions; }
+  List<Long> getVisibleVersions() {
+    return visibleVersions;
+  }
 
-  Set<Location> getFilesOfVersion(long version) { return filesOfVersion.get(version); }
+  Set<Location> getFilesOfVersion(long version) {
+    return filesOfVersion.get(version);
+  }
 
-  boolean isRetained(long version) { return head != null && head.metadata().snapshots().stream().anyMatch(snapshot -> snapshot.sequenceNumber() == version); }
+  boolean isRetained(long version) {
+    return head != null
+        && head.metadata().snapshots().stream()
+            .anyMatch(snapshot -> snapshot.sequenceNumber() == version);
+  }
 
   void checkWrite(Location location) {
     String[] path = World.TABLE.relativize(location).orElseThrow().split("/");
@@ -80,31 +104,66 @@ final class TableModel {
       checkStateUpdate(path[1]);
     } else if (path[0].equals("_jobs") && path[2].equals("fragments")) {
       Fragment fragment = Json.decodeRecord(objects.readObject(location), Fragment.class, location);
-      firstStagedFiles.putIfAbsent(path[1] + "/" + fragment.batchIndex(),
-          writtenFiles.entrySet().stream().filter(file -> file.getValue().attemptId().equals(fragment.attemptId())).map(Map.Entry::getKey).collect(Collectors.toSet()));
+      firstStagedFiles.putIfAbsent(
+          path[1] + "/" + fragment.batchIndex(),
+          writtenFiles.entrySet().stream()
+              .filter(file -> file.getValue().attemptId().equals(fragment.attemptId()))
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toSet()));
     }
   }
 
   void checkDelete(Location location) {
-    require(!referencedObjects.contains(location), "P6: %s was deleted while a retained version references it", location);
-    require(!location.getName().equals("state") && !location.equals(table.getLayout().getPointer()), "%s must never be deleted", location);
-    states.forEach((jobId, state) -> {
-      require(state.hasEnded() || !location.uri().contains("/" + jobId + "/"), "P6: %s was deleted while its job is %s", location, state.status());
-      require(state.intent() == null || !Objects.equals(state.intent().baseEtag(), head == null ? null : head.pointerEtag())
-          || !location.equals(table.getLayout().getMetadataFile(state.intent().pointerValue())), "P6: %s was deleted while it is an intent's target", location);
-    });
+    require(
+        !referencedObjects.contains(location),
+        "P6: %s was deleted while a retained version references it",
+        location);
+    require(
+        !location.getName().equals("state") && !location.equals(table.getLayout().getPointer()),
+        "%s must never be deleted",
+        location);
+    states.forEach(
+        (jobId, state) -> {
+          require(
+              state.hasEnded() || !location.uri().contains("/" + jobId + "/"),
+              "P6: %s was deleted while its job is %s",
+              location,
+              state.status());
+          require(
+              state.intent() == null
+                  || !Objects.equals(
+                      state.intent().baseEtag(), head == null ? null : head.pointerEtag())
+                  || !location.equals(
+                      table.getLayout().getMetadataFile(state.intent().pointerValue())),
+              "P6: %s was deleted while it is an intent's target",
+              location);
+        });
   }
 
-  /** Checks that nothing is left except what the protocol keeps. Valid once all jobs have ended and cleanup has run. */
+  /**
+   * Checks that nothing is left except what the protocol keeps. Valid once all jobs have ended and
+   * cleanup has run.
+   */
   void checkNothingLeaked() {
     for (Location location : objects.getObjects().keySet()) {
       String[] path = World.TABLE.relativize(location).orElseThrow().split("/");
-      boolean isKept = referencedObjects.contains(location) || location.equals(table.getLayout().getPointer()) || location.equals(table.getLayout().getJobState(path[1]));
+      boolean isKept =
+          referencedObjects.contains(location)
+              || location.equals(table.getLayout().getPointer())
+              || location.equals(table.getLayout().getJobState(path[1]));
       if (path[0].equals("_jobs")) {
-        isKept = (path[2].equals("plans") && path[3].equals(states.get(path[1]).planId()) && isRetained(publishedVersions.getOrDefault(path[1], -1L)));
+        isKept =
+            (path[2].equals("plans")
+                && path[3].equals(states.get(path[1]).planId())
+                && isRetained(publishedVersions.getOrDefault(path[1], -1L)));
       } else if (location.getName().endsWith(".metadata.json")) {
-        // A number above the pointer's can belong to an update in flight, so it stays until the pointer passes it.
-        isKept |= head == null || Long.parseLong(path[1].split("-")[0]) > head.getNumber() || head.metadata().previousFiles().stream().anyMatch(entry -> entry.file().equals(location.uri()));
+        // A number above the pointer's can belong to an update in flight, so it stays until the
+        // pointer passes it.
+        isKept |=
+            head == null
+                || Long.parseLong(path[1].split("-")[0]) > head.getNumber()
+                || head.metadata().previousFiles().stream()
+                    .anyMatch(entry -> entry.file().equals(location.uri()));
       }
       require(isKept, "%s is unreferenced and was not collected", location);
     }
@@ -116,27 +175,59 @@ final class TableModel {
     if (previous == null) {
       plans.put(jobId, Job.load(table, jobId, state).getPlan());
     } else {
-      require(!previous.hasEnded(), "P3: job %s left its final state %s for %s", jobId, previous.status(), state.status());
+      require(
+          !previous.hasEnded(),
+          "P3: job %s left its final state %s for %s",
+          jobId,
+          previous.status(),
+          state.status());
       require(previous.planId().equals(state.planId()), "P5: job %s changed its plan", jobId);
     }
     Long recordedVersion = state.result() == null ? null : state.result().version();
-    require(Objects.equals(recordedVersion, publishedVersions.get(jobId)), "P3: job %s became %s with version %s, but its published version is %s", jobId, state.status(), recordedVersion, publishedVersions.get(jobId));
+    require(
+        Objects.equals(recordedVersion, publishedVersions.get(jobId)),
+        "P3: job %s became %s with version %s, but its published version is %s",
+        jobId,
+        state.status(),
+        recordedVersion,
+        publishedVersions.get(jobId));
   }
 
   private void checkPointerUpdate() {
     TableHead previous = head;
     head = table.loadHead();
-    require(head.getNumber() == (previous == null ? 1 : previous.getNumber() + 1), "P4: pointer %s does not follow its predecessor", head.pointerValue());
-    Set<Location> references = new HashSet<>(Set.of(table.getLayout().getMetadataFile(head.pointerValue())));
+    require(
+        head.getNumber() == (previous == null ? 1 : previous.getNumber() + 1),
+        "P4: pointer %s does not follow its predecessor",
+        head.pointerValue());
+    Set<Location> references =
+        new HashSet<>(Set.of(table.getLayout().getMetadataFile(head.pointerValue())));
     for (Snapshot snapshot : head.metadata().snapshots()) {
-      if (previous == null || previous.metadata().snapshot(snapshot.snapshotId()) == null) { checkNewVersion(snapshot, previous == null ? 0 : previous.getCurrentVersion()); }
+      if (previous == null || previous.metadata().snapshot(snapshot.snapshotId()) == null) {
+        checkNewVersion(snapshot, previous == null ? 0 : previous.getCurrentVersion());
+      }
       references.addAll(referencesOfSnapshot.get(snapshot.snapshotId()));
     }
-    references.forEach(location -> require(objects.headObject(location).isPresent(), "P6: pointer %s references %s, which does not exist", head.pointerValue(), location));
+    references.forEach(
+        location ->
+            require(
+                objects.headObject(location).isPresent(),
+                "P6: pointer %s references %s, which does not exist",
+                head.pointerValue(),
+                location));
     referencedObjects = references;
     if (previous != null) {
-      previous.metadata().refs().forEach((name, reference) -> require(!head.metadata().refs().containsKey(name) || !reference.equals(head.metadata().refs().get(name))
-          || head.metadata().snapshot(reference.snapshotId()) != null, "Tagged snapshot %s expired", name));
+      previous
+          .metadata()
+          .refs()
+          .forEach(
+              (name, reference) ->
+                  require(
+                      !head.metadata().refs().containsKey(name)
+                          || !reference.equals(head.metadata().refs().get(name))
+                          || head.metadata().snapshot(reference.snapshotId()) != null,
+                      "Tagged snapshot %s expired",
+                      name));
     }
     visibleVersions.add(head.getCurrentVersion());
   }
@@ -144,37 +235,88 @@ final class TableModel {
   private void checkNewVersion(Snapshot snapshot, long previousVersion) {
     String jobId = snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
     long version = snapshot.sequenceNumber();
-    require(publishedVersions.putIfAbsent(jobId, version) == null && !filesOfVersion.containsKey(version), "P2: job %s or version %d was published twice", jobId, version);
-    require(states.get(jobId).status() != JobState.Status.ABORTED, "P3: aborted job %s was published", jobId);
+    require(
+        publishedVersions.putIfAbsent(jobId, version) == null
+            && !filesOfVersion.containsKey(version),
+        "P2: job %s or version %d was published twice",
+        jobId,
+        version);
+    require(
+        states.get(jobId).status() != JobState.Status.ABORTED,
+        "P3: aborted job %s was published",
+        jobId);
     JobPlan plan = plans.get(jobId);
     Set<Location> expectedFiles = new HashSet<>();
     for (int index = 0; index < plan.batchCount(); index++) {
-      require(firstStagedFiles.containsKey(jobId + "/" + index), "P5: job %s was published without batch %d", jobId, index);
+      require(
+          firstStagedFiles.containsKey(jobId + "/" + index),
+          "P5: job %s was published without batch %d",
+          jobId,
+          index);
       expectedFiles.addAll(firstStagedFiles.get(jobId + "/" + index));
     }
-    Set<Integer> writtenPartitions = expectedFiles.stream().map(file -> writtenFiles.get(file).partition()).collect(Collectors.toSet());
-    Predicate<Location> isReplaced = file -> plan.mode() == WriteMode.OVERWRITE || (plan.mode() == WriteMode.OVERWRITE_PARTITIONS && writtenPartitions.contains(writtenFiles.get(file).partition()));
-    Function<Long, Set<Location>> getReplacedFiles = base -> filesOfVersion.get(base).stream().filter(isReplaced).collect(Collectors.toSet());
+    Set<Integer> writtenPartitions =
+        expectedFiles.stream()
+            .map(file -> writtenFiles.get(file).partition())
+            .collect(Collectors.toSet());
+    Predicate<Location> isReplaced =
+        file ->
+            plan.mode() == WriteMode.OVERWRITE
+                || (plan.mode() == WriteMode.OVERWRITE_PARTITIONS
+                    && writtenPartitions.contains(writtenFiles.get(file).partition()));
+    Function<Long, Set<Location>> getReplacedFiles =
+        base -> filesOfVersion.get(base).stream().filter(isReplaced).collect(Collectors.toSet());
     allowBaseVersion(jobId, plan.baseVersion());
-    require(allowedBaseVersions.get(jobId).stream().anyMatch(base -> getReplacedFiles.apply(base).equals(getReplacedFiles.apply(previousVersion))),
-        "P4: job %s with base versions %s replaced data of version %d", jobId, allowedBaseVersions.get(jobId), previousVersion);
-    filesOfVersion.get(previousVersion).stream().filter(isReplaced.negate()).forEach(expectedFiles::add);
+    require(
+        allowedBaseVersions.get(jobId).stream()
+            .anyMatch(
+                base ->
+                    getReplacedFiles.apply(base).equals(getReplacedFiles.apply(previousVersion))),
+        "P4: job %s with base versions %s replaced data of version %d",
+        jobId,
+        allowedBaseVersions.get(jobId),
+        previousVersion);
+    filesOfVersion.get(previousVersion).stream()
+        .filter(isReplaced.negate())
+        .forEach(expectedFiles::add);
 
     List<Location> actualFiles;
-    Set<Location> references = new HashSet<>(Set.of(Location.parse(snapshot.manifestListLocation())));
+    Set<Location> references =
+        new HashSet<>(Set.of(Location.parse(snapshot.manifestListLocation())));
     try {
-      actualFiles = SnapshotFiles.mapDataFiles(table.getEnvironment(), head.metadata(), snapshot, file -> Location.parse(file.location()));
-      snapshot.allManifests(table.getFileIo()).forEach(manifest -> references.addAll(List.of(Location.parse(manifest.path()), ChecksumFile.getLocation(Location.parse(manifest.path())))));
+      actualFiles =
+          SnapshotFiles.mapDataFiles(
+              table.getEnvironment(),
+              head.metadata(),
+              snapshot,
+              file -> Location.parse(file.location()));
+      snapshot
+          .allManifests(table.getFileIo())
+          .forEach(
+              manifest ->
+                  references.addAll(
+                      List.of(
+                          Location.parse(manifest.path()),
+                          ChecksumFile.getLocation(Location.parse(manifest.path())))));
     } catch (StagewriteException e) {
       throw new AssertionError("P1: version " + version + " is unreadable: " + e.getMessage(), e);
     }
-    require(actualFiles.size() == expectedFiles.size() && expectedFiles.equals(new HashSet<>(actualFiles)), "P2: version %d of job %s has files %s; expected %s", version, jobId, actualFiles, expectedFiles);
+    require(
+        actualFiles.size() == expectedFiles.size()
+            && expectedFiles.equals(new HashSet<>(actualFiles)),
+        "P2: version %d of job %s has files %s; expected %s",
+        version,
+        jobId,
+        actualFiles,
+        expectedFiles);
     references.addAll(actualFiles);
     filesOfVersion.put(version, expectedFiles);
     referencesOfSnapshot.put(snapshot.snapshotId(), references);
   }
 
   static void require(boolean condition, String format, @Nullable Object... arguments) {
-    if (!condition) { throw new AssertionError(String.format(format, arguments)); }
+    if (!condition) {
+      throw new AssertionError(String.format(format, arguments));
+    }
   }
 }

@@ -1,0 +1,55 @@
+package dev.stagewrite.cli.job;
+
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cli.common.Units;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.storage.RetryPolicy;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Publishes a staged job. */
+@Command(
+    name = "commit",
+    description =
+        "Publishes a job, or refuses and names the missing batches. Safe to repeat; it also resolves an unknown outcome.",
+    footer = {
+      "",
+      "Example:",
+      "  stagewrite job commit --table s3://warehouse/invoices --job-id nightly-2027-01-07 --wait 10m"
+    })
+final class CommitCommand implements Runnable {
+  @Mixin private JobOption job;
+  @Mixin private OutputOption output;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "How long to wait for missing batches, such as 10m (default 0).")
+  private String waitDuration = "0";
+
+  @Option(
+      names = "--base-version",
+      paramLabel = "N",
+      description = "Commits on this version of the table, after a conflict.")
+  private @Nullable Long baseVersion;
+
+  @Override
+  public void run() {
+    RetryPolicy waitPolicy = RetryPolicy.ofTimeout(Units.parseDuration(waitDuration));
+    output.printResult(
+        job.applyUnlessEnded(
+            openedJob -> {
+              Committer committer = new Committer(openedJob);
+              return waitPolicy.retryOn(ErrorCode.FRAGMENTS_MISSING, () -> commitJob(committer));
+            },
+            result -> result));
+  }
+
+  private CommitResult commitJob(Committer committer) {
+    return baseVersion == null ? committer.commitJob() : committer.commitJob(baseVersion);
+  }
+}

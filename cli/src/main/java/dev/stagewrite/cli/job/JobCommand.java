@@ -1,0 +1,69 @@
+package dev.stagewrite.cli.job;
+
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.table.Table;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The commands for a job's separate steps. */
+@Command(
+    name = "job",
+    description = "Opens, stages, commits and inspects jobs step by step.",
+    subcommands = {
+      OpenCommand.class,
+      RunBatchCommand.class,
+      StageCommand.class,
+      CommitCommand.class,
+      FollowCommand.class
+    })
+public final class JobCommand {
+  @Command(
+      name = "status",
+      description = "Shows a job's state, its staged rows and its missing batches.",
+      footer = {
+        "",
+        "Example:",
+        "  stagewrite job status --table s3://warehouse/invoices --job-id nightly-2027-01-07"
+      })
+  void showStatus(@Mixin JobOption job, @Mixin OutputOption output) {
+    output.printResult(new JobInspector(job.openTable()).summarizeJob(job.getJobId()));
+  }
+
+  @Command(
+      name = "list",
+      description = "Lists a table's jobs. A job that was opened a moment ago may be missing.",
+      footer = {"", "Example:", "  stagewrite job list --table s3://warehouse/invoices"})
+  void listJobs(@Mixin TableOption table, @Mixin OutputOption output) {
+    output.printResult(Map.of("jobs", new JobInspector(table.openTable()).listJobs()));
+  }
+
+  @Command(
+      name = "abort",
+      description =
+          "Ends a job without publishing it, so that gc can delete its files. Fails if the job has committed.",
+      footer = {
+        "",
+        "Example:",
+        "  stagewrite job abort --table s3://warehouse/invoices --job-id nightly-2027-01-07"
+      })
+  void abortJob(@Mixin JobOption job, @Mixin OutputOption output) {
+    Table table = job.openTable();
+    CommitResult result =
+        new JobStateMachine(table, job.getJobId()).abortJob("requested by 'job abort'").result();
+    if (result != null) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Job '%s' cannot be aborted: it is committed as version %d. Use 'rollback' to undo it",
+          job.getJobId(),
+          result.version());
+    }
+    output.printResult(new JobInspector(table).summarizeJob(job.getJobId()));
+  }
+}

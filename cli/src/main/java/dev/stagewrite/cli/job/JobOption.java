@@ -1,0 +1,59 @@
+package dev.stagewrite.cli.job;
+
+import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.table.Table;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that name an existing job. */
+final class JobOption {
+  @Mixin private TableOption table;
+
+  @Option(
+      names = "--job-id",
+      required = true,
+      paramLabel = "ID",
+      description = "The id that 'job open' or 'run' printed.")
+  private String jobId;
+
+  String getJobId() {
+    return jobId;
+  }
+
+  Table openTable() {
+    return table.openTable();
+  }
+
+  /**
+   * Applies {@code action} to the job and returns its result, unless the job has ended: then it
+   * returns {@code ifCommitted} of the outcome, or throws because the job was aborted.
+   */
+  <T> T applyUnlessEnded(Function<Job, T> action, Function<CommitResult, T> ifCommitted) {
+    Table openedTable = openTable();
+    JobStateMachine stateMachine = new JobStateMachine(openedTable, jobId);
+    JobState state = stateMachine.readState().state();
+    if (!state.hasEnded()) {
+      try {
+        return action.apply(Job.load(openedTable, jobId, state));
+      } catch (StagewriteException e) {
+        // Cleanup deletes the plan and the records of a job that ends meanwhile.
+        if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+          throw e;
+        }
+        state = stateMachine.readState().state();
+        if (!state.hasEnded()) {
+          throw e;
+        }
+      }
+    }
+    return ifCommitted.apply(Committer.getOutcome(jobId, state));
+  }
+}

@@ -1,0 +1,122 @@
+package dev.stagewrite.cli.job;
+
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.output.ParquetImporter;
+import dev.stagewrite.query.plan.QueryPlanner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Writes a job's plan, for the user's own scheduler. */
+@Command(
+    name = "open",
+    description =
+        "Writes a job's plan and runs nothing. Describe either a query, or files from another program with --batch-count and --schema-from.",
+    footer = {
+      "",
+      "Examples:",
+      "  stagewrite job open --sql-file q.sql --input events=s3://warehouse/events --table s3://warehouse/invoices",
+      "  stagewrite job open --batch-count 8 --schema-from part-0.parquet --table s3://warehouse/invoices"
+    })
+final class OpenCommand implements Callable<Integer> {
+  static final String BATCH_COUNT_OPTION = "batch-count";
+  @Mixin private QueryOptions query;
+  @Mixin private OutputOption output;
+
+  @Option(
+      names = "--batch-count",
+      paramLabel = "N",
+      description = "The number of batches that 'job stage' will supply.")
+  private @Nullable Integer batchCount;
+
+  @Option(
+      names = "--schema-from",
+      paramLabel = "FILE",
+      description = "A local Parquet file with the columns of those batches.")
+  private @Nullable Path schemaFile;
+
+  /**
+   * The result of the command.
+   *
+   * @param intermediateBatchCount the leading batches that must be staged before any other can run
+   * @param version present if the job is already committed
+   */
+  private record Summary(
+      String jobId, int batchCount, int intermediateBatchCount, @Nullable Long version) {}
+
+  @Override
+  public Integer call() throws IOException {
+    Table table = query.getTable().openTable();
+    JobOpener.OpenedJob opened =
+        batchCount == null && schemaFile == null
+            ? new QueryPlanner(table.getEnvironment()).openJob(query.toRequest())
+            : openFileJob(table);
+    Job job = opened.job();
+    if (job == null) {
+      CommitResult result = Committer.getOutcome(query.resolveJobId(), opened.state());
+      output.printResult(new Summary(result.jobId(), result.batchCount(), 0, result.version()));
+    } else {
+      output.printResult(
+          new Summary(
+              job.getId(),
+              job.getPlan().batchCount(),
+              job.getPlan().intermediateBatchCount(),
+              null));
+    }
+    return 0;
+  }
+
+  private JobOpener.OpenedJob openFileJob(Table table) {
+    if (batchCount == null || schemaFile == null || query.hasQueryOptions()) {
+      throw StagewriteException.ofInvalidInput(
+          "--batch-count and --schema-from go together, and exclude the options of a query");
+    }
+    int count = batchCount;
+    if (count < 1) {
+      throw StagewriteException.ofInvalidInput("--batch-count is %d; expected at least 1", count);
+    }
+    Schema columns;
+    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+      columns = ParquetImporter.readSchema(engine, schemaFile);
+    }
+    WriteMode mode = query.getMode();
+    List<String> partitionFields = query.getPartitionFields();
+    Map<String, String> options =
+        Map.of(
+            BATCH_COUNT_OPTION,
+            String.valueOf(count),
+            "schema",
+            SchemaParser.toJson(columns),
+            "mode",
+            mode.getOptionValue(),
+            "partition-by",
+            partitionFields.toString());
+    return new JobOpener(table)
+        .openJob(
+            query.resolveJobId(),
+            options,
+            head ->
+                JobDefinition.of(
+                    mode,
+                    SchemaAssigner.assignDefinition(columns, partitionFields, mode, head),
+                    count));
+  }
+}
