@@ -75,10 +75,11 @@ public final class Engine implements AutoCloseable {
     }
     List<Path> allowedDirectories = new ArrayList<>(scratchSpace.listInputDirectories());
     allowedDirectories.add(directory);
+    long spillLimitBytes = Objects.requireNonNullElse(settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
       // The calendar would otherwise follow the machine's locale.
       execute(
-          "SET TimeZone = "
+          "SET max_temp_directory_size = '" + spillLimitBytes + "B'; SET TimeZone = "
               + Sql.quoteLiteral(settings.timeZone())
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
@@ -90,16 +91,13 @@ public final class Engine implements AutoCloseable {
   }
 
   private static Properties createProperties(EngineSettings settings, Path directory) {
-    long spillLimitBytes =
-        Objects.requireNonNullElse(
-            settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     Properties properties = new Properties();
     properties.setProperty("threads", String.valueOf(settings.threadCount()));
+    properties.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
     properties.setProperty("pin_threads", "off");
     properties.setProperty("async_threads", "0");
     properties.setProperty("memory_limit", settings.memoryLimitBytes() + "B");
     properties.setProperty("temp_directory", directory.resolve("spill").toString());
-    properties.setProperty("max_temp_directory_size", spillLimitBytes + "B");
     // Input files are rewritten in place for each batch, so their content must never be cached.
     properties.setProperty("enable_external_file_cache", "false");
     properties.setProperty("partitioned_write_max_open_files", "1100");

@@ -1,11 +1,63 @@
 package dev.stagewrite.query.input;
 
+import java.util.List;
 import dev.stagewrite.core.storage.Location;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
- * A pinned Parquet file.
+ * A pinned Parquet file, or some of its row groups.
  *
- * @param etag null for a file of an Iceberg snapshot, which is immutable
+ * @param etag null for an immutable file, such as a file of an Iceberg snapshot
+ * @param partitionValues the text of the columns whose value is the same in every row and that the
+ *     file itself may lack; a null value is SQL's NULL
+ * @param byteRange selects the row groups that start in this range; null selects all
+ * @param rowGroupRange selects row groups by index; null selects all
+ * @param rowGroupOffsets where the row groups start, if known; used to split, and not stored
+ * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV file
  */
-public record InputFile(Location location, long sizeBytes, @Nullable String etag) {}
+public record InputFile(
+    Location location, long sizeBytes, @Nullable String etag,
+    @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.ALWAYS) Map<String, @Nullable String> partitionValues,
+    @Nullable Range byteRange, @Nullable Range rowGroupRange, @JsonIgnore List<Long> rowGroupOffsets, @Nullable String attachmentName) {
+  /** The {@code length} positions from {@code start}. */
+  public record Range(long start, long length) {
+    boolean contains(long position) {
+      return position >= start && position - start < length;
+    }
+  }
+
+  /** Replaces the collections that JSON omits by empty ones. */
+  public InputFile {
+    partitionValues = Objects.requireNonNullElse(partitionValues, Map.of());
+    rowGroupOffsets = Objects.requireNonNullElse(rowGroupOffsets, List.of());
+  }
+
+  /** Describes a whole file without partition values. */
+  public InputFile(Location location, long sizeBytes, @Nullable String etag) {
+    this(location, sizeBytes, etag, Map.of(), null, null, List.of(), null);
+  }
+
+  /** Selects the row groups that start in the given bytes. */
+  public InputFile withByteRange(long offset, long length) {
+    return new InputFile(location, sizeBytes, etag, partitionValues, new Range(offset, length), rowGroupRange, List.of(), attachmentName);
+  }
+
+  /** Selects {@code count} row groups from {@code firstIndex}. */
+  public InputFile withRowGroups(int firstIndex, int count) {
+    return new InputFile(location, sizeBytes, etag, partitionValues, byteRange, new Range(firstIndex, count), List.of(), attachmentName);
+  }
+
+  /** Returns the size of the byte range, or else of the file. */
+  @JsonIgnore
+  public long getReadSizeBytes() {
+    return byteRange == null ? sizeBytes : byteRange.length();
+  }
+
+  boolean selectsRowGroup(int index, long offset) {
+    return (byteRange == null || byteRange.contains(offset)) && (rowGroupRange == null || rowGroupRange.contains(index));
+  }
+}

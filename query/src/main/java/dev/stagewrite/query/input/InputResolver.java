@@ -1,87 +1,157 @@
 package dev.stagewrite.query.input;
 
-import dev.stagewrite.core.StagewriteException;
+import java.util.ArrayList;
+import java.io.ByteArrayInputStream;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.core.table.Environment;
+import java.util.HashSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
 import dev.stagewrite.core.storage.Location;
+import java.util.Map;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.SnapshotFiles;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import dev.stagewrite.core.storage.Payload;
+import java.util.Set;
+import dev.stagewrite.core.StagewriteException;
+import java.util.stream.Stream;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import dev.stagewrite.core.table.TableLayout;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.zip.GZIPInputStream;
 
-/** Resolves locations to an Iceberg snapshot's files or to Parquet objects with ETags. */
+/** Decides what the locations of an input are, and fixes their content. Not thread-safe. */
 public final class InputResolver {
+  private static final Pattern METADATA_PATTERN = Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
+  /** Paths that mark a table, whose directory also holds uncommitted and deleted files. */
+  private static final Pattern TABLE_MARKER_PATTERN = Pattern.compile("(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+  private static final Pattern HIDDEN_PATTERN = Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))");
+
   private final Environment environment;
   private final Engine engine;
   private final long startNanos = System.nanoTime();
+  private final Map<String, Payload> attachments = new TreeMap<>();
 
+  /** Creates a resolver at the time of the submit, from which the staleness bound of listings counts. */
   public InputResolver(Environment environment, Engine engine) {
     this.environment = environment;
     this.engine = engine;
   }
 
-  /** Pins one input and reads its columns. */
+  /** Returns the files that must be stored with the plan. */
+  public Map<String, Payload> getAttachments() {
+    return Map.copyOf(attachments);
+  }
+
+  /** Pins one input without pruning. */
   public PinnedInput pinInput(String name, List<Location> locations) {
-    List<InputFile> files =
-        locations.stream().flatMap(location -> findFiles(location).stream()).toList();
+    return openInput(name, locations).pinInput(List.of());
+  }
+
+  /** Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV. */
+  public InputSource openInput(String name, List<Location> locations) {
+    List<Optional<ObjectInfo>> objects = environment.parallelism().map(locations, environment.store()::headObject);
+    List<ObjectInfo> files = new ArrayList<>();
+    for (int index = 0; index < locations.size(); index++) {
+      Location location = locations.get(index);
+      Optional<ObjectInfo> object = objects.get(index);
+      Optional<TableMetadata> metadata = object.isEmpty() || isMetadata(location) ? findMetadata(location, object.isPresent()) : Optional.empty();
+      if (metadata.isPresent()) {
+        if (locations.size() > 1) {
+          throw StagewriteException.ofInvalidInput("Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own", name, location);
+        }
+        return new IcebergSource(environment, name, location, metadata.get(), metadata.get().currentSnapshot());
+      }
+      files.addAll(object.map(List::of).orElseGet(() -> listFiles(name, location)));
+    }
+    checkDistinct(name, files);
+    files.removeIf(file -> file.sizeBytes() == 0);
     if (files.isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, locations);
+      throw StagewriteException.ofInvalidInput("Input '%s' has no columns: all files at %s are empty", name, locations);
     }
-    Path path = engine.getDirectory().resolve("schema.parquet");
-    ParquetFetcher.fetchColumns(environment, files.get(0), Set.of(), path);
-    List<Column> columns =
-        engine.describeQuery("FROM read_parquet(" + Sql.quoteLiteral(path) + ")");
-    Engine.deleteRecursively(path);
-    return new PinnedInput(name, columns, files);
+    return new ParquetSource(environment, engine, name, locations, files);
   }
 
-  private List<InputFile> findFiles(Location location) {
+  private static void checkDistinct(String name, List<ObjectInfo> files) {
+    Set<Location> seenLocations = new HashSet<>();
+    for (ObjectInfo file : files) {
+      if (!seenLocations.add(file.location())) {
+        throw StagewriteException.ofInvalidInput("Input '%s' includes %s twice, which would double its rows", name, file.location());
+      }
+    }
+  }
+
+  private static boolean isMetadata(Location location) {
+    return METADATA_PATTERN.matcher(location.uri()).matches();
+  }
+
+  private Optional<TableMetadata> findMetadata(Location location, boolean isMetadataFile) {
+    if (isMetadataFile) {
+      return Optional.of(readMetadata(location));
+    }
+    Table table = Table.at(environment, location);
+    return environment.store().getObject(table.getLayout().getPointer()).map(pointer -> {
+      String hint = new String(pointer.content(), UTF_8);
+      return TableHead.parseNumber(hint).isPresent() ? table.loadHead().metadata() : readMetadata(resolveHint(table.getLayout(), hint.strip()));
+    });
+  }
+
+  /** Finds the metadata file of another writer's version hint. */
+  private Location resolveHint(TableLayout layout, String hint) {
+    if (!hint.matches("[0-9]{1,9}")) {
+      return hint.endsWith(".metadata.json") ? layout.getMetadataPrefix().resolve(hint) : layout.getMetadataFile(hint);
+    }
+    // A Hadoop table commits by creating the next metadata file, and updates its hint afterwards.
+    Location newest = layout.getMetadataFile("v" + hint);
+    for (int number = Integer.parseInt(hint); ; number++) {
+      Optional<Location> file = Stream.of("v" + number, "v" + number + ".gz").map(layout::getMetadataFile).filter(candidate -> environment.store().headObject(candidate).isPresent()).findFirst();
+      if (file.isEmpty()) {
+        return newest;
+      }
+      newest = file.get();
+    }
+  }
+
+  private TableMetadata readMetadata(Location location) {
+    byte[] content = environment.store().readObject(location);
+    if (TableMetadataParser.Codec.fromFileName(location.getName()) == TableMetadataParser.Codec.GZIP) {
+      try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+        content = input.readAllBytes();
+      } catch (IOException e) {
+        throw StagewriteException.ofInvalidInput("Metadata file %s is corrupt: %s", location, e.getMessage());
+      }
+    }
+    return Table.parseMetadata(location, content);
+  }
+
+  private List<ObjectInfo> listFiles(String name, Location prefix) {
     ObjectStore store = environment.store();
-    Optional<ObjectInfo> object = store.headObject(location);
-    if (object.isPresent()) {
-      return List.of(toInputFile(object.get()));
-    }
-    Optional<TableHead> head = Table.at(environment, location).findHead();
-    if (head.isPresent()) {
-      TableMetadata metadata = head.get().metadata();
-      return SnapshotFiles.mapDataFiles(
-          environment,
-          metadata,
-          metadata.currentSnapshot(),
-          file -> new InputFile(Location.parse(file.location()), file.fileSizeInBytes(), null));
-    }
     // A listing before the staleness bound has passed could silently omit input.
-    environment
-        .sleeper()
-        .sleep(store.getListingStaleness(location).minusNanos(System.nanoTime() - startNanos));
-    List<InputFile> files = new ArrayList<>();
-    store.forEachPage(
-        location,
-        ObjectStore.Depth.DESCENDANTS,
-        page ->
-            page.objects().stream()
-                .filter(
-                    info ->
-                        info.sizeBytes() > 0
-                            && !location
-                                .relativize(info.location())
-                                .orElseThrow()
-                                .matches("(.*/)?[._].*"))
-                .map(InputResolver::toInputFile)
-                .forEach(files::add));
+    environment.sleeper().sleep(store.getListingStaleness(prefix).minusNanos(System.nanoTime() - startNanos));
+    List<ObjectInfo> files = new ArrayList<>();
+    store.forEachPage(prefix, ObjectStore.Depth.DESCENDANTS, page -> {
+      for (ObjectInfo object : page.objects()) {
+        String path = prefix.relativize(object.location()).orElse("");
+        if (TABLE_MARKER_PATTERN.matcher(path).find()) {
+          throw StagewriteException.ofInvalidInput(
+              "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version", name, prefix, path);
+        }
+        if (!HIDDEN_PATTERN.matcher(path).find()) {
+          files.add(object);
+        }
+      }
+    });
+    if (files.isEmpty()) {
+      throw StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, prefix);
+    }
     return files;
-  }
-
-  private static InputFile toInputFile(ObjectInfo info) {
-    return new InputFile(info.location(), info.sizeBytes(), info.etag());
   }
 }

@@ -1,17 +1,43 @@
 package dev.stagewrite.query.input;
 
+import java.util.stream.Collectors;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.Schema;
+import java.util.Set;
+/**
+ * One input of a query, fixed at submit.
+ *
+ * @param name the name that the SQL uses
+ * @param columns the schema that every batch sees, whatever its files hold
+ * @param filters a conjunction by which row groups are skipped
+ * @param fieldMapping matches the files' columns by Iceberg field id; null matches them by name
+ */
+public record PinnedInput(String name, List<Column> columns, List<InputFile> files, List<InputFilter> filters, @Nullable FieldMapping fieldMapping) {
+  /** Returns an unfiltered input whose columns are matched by name. */
+  public static PinnedInput ofParquet(String name, List<Column> columns, List<InputFile> files) {
+    return new PinnedInput(name, columns, files, List.of(), null);
+  }
 
-/** One input of a query: its name in the SQL, its columns and its files. */
-public record PinnedInput(String name, List<Column> columns, List<InputFile> files) {
-  /** Returns the size of all files. */
+  /** Returns an unfiltered input of data files that were written for an Iceberg schema. */
+  public static PinnedInput ofIceberg(String name, Schema schema, List<InputFile> files) {
+    return new PinnedInput(name, IcebergTypes.toColumns(schema), files, List.of(), FieldMapping.of(schema, Map.of()));
+  }
+
+  /** Returns the number of bytes that the files cover. */
   public long sumSizeBytes() {
-    return files.stream().mapToLong(InputFile::sizeBytes).sum();
+    return files.stream().mapToLong(InputFile::getReadSizeBytes).sum();
+  }
+
+  /** Returns the names of all columns. */
+  public Set<String> listColumnNames() {
+    return columns.stream().map(Column::name).collect(Collectors.toSet());
   }
 
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
-    return new PinnedInput(name, columns, otherFiles);
+    return new PinnedInput(name, columns, otherFiles, filters, fieldMapping);
   }
 }

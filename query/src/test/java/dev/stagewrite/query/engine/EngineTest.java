@@ -84,7 +84,7 @@ class EngineTest {
       assertThatThrownBy(
               () ->
                   engine.query(
-                      "FROM range(20000000000) WHERE range < 2000000 OR hash(range) = 1",
+                      "FROM range(3000000000) WHERE range < 2000000 OR hash(range) = 1",
                       row -> {
                         engine.cancel();
                         return 0;

@@ -1,0 +1,121 @@
+package dev.stagewrite.query.input;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Set;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.core.StagewriteException;
+import org.apache.parquet.format.SchemaElement;
+
+/** Local copies of an input's files. Several engines may read them at once, until it is closed. */
+public final class FetchedInput implements AutoCloseable {
+  private static final String UNFETCHED_MESSAGE = "Internal error: the query read a column that was not fetched";
+
+  private final InputFetcher fetcher;
+  private final PinnedInput input;
+  private final Set<String> columnNames;
+  private final Map<List<SchemaElement>, Scan> scans = new LinkedHashMap<>();
+  private final List<ScratchFile> files = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  /** The files that have one schema. */
+  private record Scan(String selectList, List<Path> paths) {}
+
+  FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
+    this.fetcher = fetcher;
+    this.input = input;
+    this.columnNames = columnNames;
+  }
+
+  void addFile(String selectList, List<SchemaElement> schema, ScratchFile file) {
+    files.add(file);
+    scans.computeIfAbsent(schema, key -> new Scan(selectList, new ArrayList<>())).paths().add(file.getPath());
+  }
+
+  /** Returns a SELECT of all columns of the input. Reading one that was not fetched is an error. */
+  public String getSelectSql() {
+    if (isClosed) {
+      throw new IllegalStateException("Input '" + input.name() + "' is closed");
+    }
+    if (scans.isEmpty()) {
+      return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
+    }
+    return input.columns().stream().allMatch(column -> columnNames.contains(column.name())) ? formatScans()
+        : formatSelect(column -> columnNames.contains(column.name()) ? Sql.quoteIdentifier(column.name())
+            : "error(" + Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name()) + ")::" + column.type()) + " FROM (" + formatScans() + ")";
+  }
+
+  private String formatSelect(Function<Column, String> formatValue) {
+    return input.columns().stream().map(column -> formatValue.apply(column) + " AS " + Sql.quoteIdentifier(column.name())).collect(Collectors.joining(", ", "SELECT ", ""));
+  }
+
+  private String formatScans() {
+    return scans.values().stream()
+        .map(scan -> "SELECT " + scan.selectList() + " FROM read_parquet(" + Sql.quoteList(scan.paths()) + ", hive_partitioning = false)")
+        .collect(Collectors.joining(" UNION ALL "));
+  }
+
+  /** Creates or replaces the view that has the input's name. It must not be read after {@link #close}. */
+  public void attachView(Engine engine) {
+    engine.execute("CREATE OR REPLACE VIEW " + Sql.quoteIdentifier(input.name()) + " AS " + getSelectSql());
+  }
+
+  /** Returns whether a query failed because it read a column that was not fetched. */
+  public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
+    return String.valueOf(failure.getMessage()).contains(UNFETCHED_MESSAGE);
+  }
+
+  /**
+   * Returns an error that names the object if a query failed because one of the files is corrupt, and
+   * otherwise {@code failure}. It may read the input again.
+   */
+  public StagewriteException explainFailure(StagewriteException failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (!(failure.getCause() instanceof SQLException) || isUnfetchedColumnFailure(failure) || scans.isEmpty() || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
+      return failure;
+    }
+    List<InputFile> suspects = input.files();
+    Optional<StagewriteException> scanFailure = findScanFailure();
+    while (scanFailure.isPresent() && suspects.size() > 1) {
+      List<InputFile> firstHalf = suspects.subList(0, suspects.size() / 2);
+      try (FetchedInput half = fetcher.fetchInput(input.withFiles(firstHalf), columnNames)) {
+        Optional<StagewriteException> halfFailure = half.findScanFailure();
+        suspects = halfFailure.isPresent() ? firstHalf : suspects.subList(firstHalf.size(), suspects.size());
+        scanFailure = halfFailure.isPresent() ? halfFailure : scanFailure;
+      }
+    }
+    return scanFailure.isEmpty() ? failure : ParquetFooter.createCorruptException(suspects.get(0).location(), scanFailure.get());
+  }
+
+  private Optional<StagewriteException> findScanFailure() {
+    if (scans.isEmpty()) {
+      return Optional.empty();
+    }
+    // A new engine, because some corrupt content invalidates the one that read it.
+    try (Engine engine = new Engine(fetcher.getScratchRoot(), 1)) {
+      try {
+        engine.query("SELECT max(hash(COLUMNS(*))) FROM (" + formatScans() + ")", row -> true);
+        return Optional.empty();
+      } catch (StagewriteException e) {
+        return Optional.of(e);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    files.forEach(ScratchFile::close);
+    files.clear();
+  }
+}

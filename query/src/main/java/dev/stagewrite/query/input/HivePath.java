@@ -1,0 +1,35 @@
+package dev.stagewrite.query.input;
+
+import java.util.LinkedHashMap;
+import dev.stagewrite.core.storage.Location;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.net.URLDecoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Reads the {@code name=value} directories of a path. */
+final class HivePath {
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  private static final Pattern LITERAL_PERCENT_PATTERN = Pattern.compile("%(?![0-9A-Fa-f]{2})");
+
+  private HivePath() {}
+
+  /** Returns the values by column name, outermost first. */
+  static Map<String, @Nullable String> parseValues(Location file) {
+    Map<String, @Nullable String> values = new LinkedHashMap<>();
+    String[] segments = file.uri().split("/", -1);
+    for (int index = 0; index < segments.length - 1; index++) {
+      int separator = segments[index].indexOf('=');
+      if (separator > 0) {
+        String value = segments[index].substring(separator + 1);
+        values.put(decodeText(segments[index].substring(0, separator)), value.equals(NULL_VALUE) ? null : decodeText(value));
+      }
+    }
+    return values;
+  }
+
+  /** Hive escapes with percent signs, and a plus sign is itself. */
+  private static String decodeText(String text) {
+    return URLDecoder.decode(LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+  }
+}

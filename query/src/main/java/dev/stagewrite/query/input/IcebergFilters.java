@@ -1,0 +1,62 @@
+package dev.stagewrite.query.input;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+
+/** Converts filters to an Iceberg expression, which prunes by partition transforms and column bounds. */
+final class IcebergFilters {
+  private IcebergFilters() {}
+
+  static Expression toExpression(List<RangeFilter> filters, Schema schema) {
+    Expression conjunction = Expressions.alwaysTrue();
+    for (RangeFilter filter : filters) {
+      String name = filter.column().name();
+      Type type = schema.asStruct().fieldType(name);
+      // Iceberg takes a dot for a nested field, and orders -0.0 before 0.0.
+      boolean hasZero = RangeFilter.isFloatingPoint(filter.column()) && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
+      if (!name.contains(".") && type.isPrimitiveType() && !hasZero) {
+        try {
+          conjunction = Expressions.and(conjunction, toPredicate(filter, filter.values().stream().map(value -> toValue(type, value)).toList()));
+        } catch (ArithmeticException e) {
+          continue;
+        }
+      }
+    }
+    return conjunction;
+  }
+
+  private static Expression toPredicate(RangeFilter filter, List<Object> values) {
+    String name = filter.column().name();
+    return switch (filter.operator()) {
+      case EQ, IN -> Expressions.in(name, values);
+      case LT -> Expressions.lessThan(name, values.get(0));
+      case LE -> Expressions.lessThanOrEqual(name, values.get(0));
+      case GT -> Expressions.greaterThan(name, values.get(0));
+      case GE -> Expressions.greaterThanOrEqual(name, values.get(0));
+      case IS_NULL -> Expressions.isNull(name);
+      case IS_NOT_NULL -> Expressions.notNull(name);
+    };
+  }
+
+  /** Throws {@link ArithmeticException} if {@code type} cannot hold the value exactly. */
+  private static Object toValue(Type type, Object value) {
+    if (!(value instanceof BigDecimal number)) {
+      return new String((byte[]) value, UTF_8);
+    }
+    return switch (type.typeId()) {
+      case INTEGER -> Integer.valueOf(number.intValueExact());
+      case LONG -> Long.valueOf(number.longValueExact());
+      case FLOAT -> Float.valueOf(number.floatValue());
+      case DOUBLE -> Double.valueOf(number.doubleValue());
+      case DATE -> Integer.valueOf(Math.toIntExact(number.longValueExact() / ValueRange.SECONDS_PER_DAY));
+      case TIMESTAMP -> Long.valueOf(number.movePointRight(6).longValueExact());
+      default -> number.setScale(((Types.DecimalType) type).scale());
+    };
+  }
+}

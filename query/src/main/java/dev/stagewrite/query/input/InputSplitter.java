@@ -1,0 +1,77 @@
+package dev.stagewrite.query.input;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.Optional;
+/** Divides the files of an input into batches. Every row group belongs to exactly one batch. */
+public final class InputSplitter {
+  /** A file costs at least one request, so a batch of tiny files is limited by their count too. */
+  static final int MAXIMUM_BATCH_FILE_COUNT = 1000;
+
+  private InputSplitter() {}
+
+  /**
+   * Splits large files at row groups and combines small ones, in order. A {@code batchSizeBytes} of 0
+   * gives one batch for each file. No files give one empty batch.
+   */
+  public static List<List<InputFile>> splitFiles(List<InputFile> files, long batchSizeBytes) {
+    List<List<InputFile>> batches = new ArrayList<>();
+    List<InputFile> batch = new ArrayList<>();
+    long sizeBytes = 0;
+    for (InputFile file : files) {
+      for (InputFile part : batchSizeBytes == 0 ? List.of(file) : splitFile(file, batchSizeBytes)) {
+        if (!batch.isEmpty() && (sizeBytes + part.getReadSizeBytes() > batchSizeBytes || batch.size() == MAXIMUM_BATCH_FILE_COUNT)) {
+          batches.add(batch);
+          batch = new ArrayList<>(1);
+          sizeBytes = 0;
+        }
+        batch.add(part);
+        sizeBytes += part.getReadSizeBytes();
+      }
+    }
+    batches.add(batch);
+    return batches;
+  }
+
+  /** Returns one batch for each value of one of {@link InputSource#getPartitionColumns}. No files give one empty batch. */
+  public static List<List<InputFile>> groupByPartition(List<InputFile> files, String column) {
+    Map<Optional<String>, List<InputFile>> groups = new LinkedHashMap<>();
+    for (InputFile file : files) {
+      if (!file.partitionValues().containsKey(column)) {
+        throw new IllegalArgumentException(file.location() + " has no partition value for column '" + column + "'");
+      }
+      groups.computeIfAbsent(Optional.ofNullable(file.partitionValues().get(column)), value -> new ArrayList<>()).add(file);
+    }
+    return groups.isEmpty() ? List.of(List.of()) : List.copyOf(groups.values());
+  }
+
+  /** Cuts a file into adjoining byte ranges, so that wrong offsets could cost balance but never a row. */
+  private static List<InputFile> splitFile(InputFile file, long batchSizeBytes) {
+    long partCount = Math.round((double) file.sizeBytes() / batchSizeBytes);
+    if (partCount < 2 || file.byteRange() != null || file.rowGroupOffsets().size() == 1) {
+      return List.of(file);
+    }
+    List<Long> offsets = file.rowGroupOffsets();
+    if (offsets.isEmpty()) {
+      long stepBytes = Math.max(file.sizeBytes() / partCount, 1 << 20);
+      offsets = LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + stepBytes).boxed().toList();
+    }
+    long partBytes = file.sizeBytes() / partCount;
+    List<InputFile> parts = new ArrayList<>();
+    long start = 0;
+    for (int index = 1; index < offsets.size(); index++) {
+      long offset = offsets.get(index);
+      long end = index + 1 < offsets.size() ? offsets.get(index + 1) : file.sizeBytes();
+      // A row group joins the part that holds its middle.
+      if (offset > start && offset < file.sizeBytes() && (offset + end) / 2 - start > partBytes) {
+        parts.add(file.withByteRange(start, offset - start));
+        start = offset;
+      }
+    }
+    parts.add(file.withByteRange(start, file.sizeBytes() - start));
+    return parts;
+  }
+}

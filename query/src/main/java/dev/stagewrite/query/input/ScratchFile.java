@@ -1,0 +1,129 @@
+package dev.stagewrite.query.input;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import dev.stagewrite.query.engine.EngineSettings;
+import java.util.concurrent.Executor;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.stagewrite.query.engine.ScratchSpace;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+
+/**
+ * A local file for fetched input. It lies in memory while the process's budget allows, and on disk
+ * otherwise. A closed memory file is kept for a few seconds and overwritten by the next fetch, which
+ * saves allocating and zeroing its pages (journal/input-fetch.md).
+ */
+final class ScratchFile implements AutoCloseable {
+  private static final long MEMORY_BUDGET_BYTES = EngineSettings.getMachineMemoryBytes() / 8;
+  private static final long SMALL_FILE_BYTES = 1 << 20;
+  private static final Optional<Path> MEMORY_ROOT = ScratchSpace.findMemoryRoot();
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Executor EXPIRY_EXECUTOR = CompletableFuture.delayedExecutor(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run);
+  /** The reusable files, the most recently closed first. Its monitor guards all mutable state. */
+  private static final Deque<ScratchFile> IDLE_FILES = new ArrayDeque<>();
+  private static long memoryBytes;
+  private static boolean isExpiryScheduled;
+
+  private final ScratchSpace space;
+  private final Path path;
+  private final boolean isInMemory;
+  private long sizeBytes;
+  private long closeNanos;
+
+  private ScratchFile(Path root, boolean isInMemory) throws IOException {
+    this.isInMemory = isInMemory;
+    space = ScratchSpace.open(root);
+    try {
+      path = space.createInputFile();
+    } catch (IOException e) {
+      space.close();
+      throw e;
+    }
+  }
+
+  /** Returns a memory file that may hold {@code sizeBytes} and may have old content, if there is room. */
+  static Optional<ScratchFile> allocateInMemory(long sizeBytes) throws IOException {
+    if (MEMORY_ROOT.isEmpty()) {
+      return Optional.empty();
+    }
+    synchronized (IDLE_FILES) {
+      ScratchFile file = IDLE_FILES.stream()
+          .filter(idle -> idle.sizeBytes <= 2 * sizeBytes + SMALL_FILE_BYTES && sizeBytes <= 2 * idle.sizeBytes + SMALL_FILE_BYTES)
+          .findFirst().orElse(null);
+      long growthBytes = Math.max(0, sizeBytes - (file == null ? 0 : file.sizeBytes));
+      // Half of the free space is left to other processes.
+      if (growthBytes > 0 && (memoryBytes + growthBytes > MEMORY_BUDGET_BYTES || growthBytes > MEMORY_ROOT.get().toFile().getUsableSpace() / 2)) {
+        return Optional.empty();
+      }
+      if (file == null) {
+        file = new ScratchFile(MEMORY_ROOT.get(), true);
+      } else {
+        IDLE_FILES.remove(file);
+      }
+      file.sizeBytes += growthBytes;
+      memoryBytes += growthBytes;
+      return Optional.of(file);
+    }
+  }
+
+  /** Returns an empty file below {@code root}, or fails if {@code sizeBytes} do not fit there. */
+  static ScratchFile allocateOnDisk(Path root, long sizeBytes) throws IOException {
+    ScratchFile file = new ScratchFile(root, false);
+    long freeBytes = file.path.toFile().getUsableSpace();
+    if (sizeBytes > freeBytes) {
+      file.deleteFile();
+      throw new IOException("they need " + sizeBytes + " bytes, and " + freeBytes + " are free");
+    }
+    return file;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Deletes the file, instead of keeping it for reuse. */
+  void deleteFile() {
+    synchronized (IDLE_FILES) {
+      memoryBytes -= sizeBytes;
+    }
+    try (space) {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isInMemory) {
+      deleteFile();
+      return;
+    }
+    synchronized (IDLE_FILES) {
+      closeNanos = System.nanoTime();
+      IDLE_FILES.addFirst(this);
+      if (!isExpiryScheduled) {
+        isExpiryScheduled = true;
+        EXPIRY_EXECUTOR.execute(ScratchFile::deleteExpiredFiles);
+      }
+    }
+  }
+
+  private static void deleteExpiredFiles() {
+    synchronized (IDLE_FILES) {
+      while (!IDLE_FILES.isEmpty() && System.nanoTime() - IDLE_FILES.getLast().closeNanos > IDLE_TIMEOUT.toNanos()) {
+        IDLE_FILES.removeLast().deleteFile();
+      }
+      isExpiryScheduled = !IDLE_FILES.isEmpty();
+      if (isExpiryScheduled) {
+        EXPIRY_EXECUTOR.execute(ScratchFile::deleteExpiredFiles);
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.stagewrite.query.input.parquet;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Comparator;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import java.util.List;
+import dev.stagewrite.core.storage.Location;
+import org.jspecify.annotations.Nullable;
+import dev.stagewrite.core.Parallelism;
+import java.nio.file.Path;
+import dev.stagewrite.core.storage.RangeSink;
+import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/**
+ * Builds one local Parquet file from selections that have the same schema. Its footer names only
+ * the chunks that were copied, so no other byte of the file can be read as data.
+ */
+public final class ParquetAssembler {
+  /** Reading across a smaller gap costs less than another request. */
+  private static final long MAXIMUM_GAP_BYTES = 256 << 10;
+  private static final long MAXIMUM_REQUEST_BYTES = 16 << 20;
+
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final List<CopiedChunk> chunks = new ArrayList<>();
+  private final ByteArrayOutputStream constantChunks = new ByteArrayOutputStream();
+  private final long constantsOffset;
+  private final byte[] footer;
+  private long nextOffset = ParquetFooter.MAGIC_BYTES;
+
+  /** One request, and the position of its bytes in the copy. */
+  private record Transfer(ParquetFooter source, long sourceOffset, long length, long targetOffset) {}
+
+  private record CopiedChunk(Location source, ColumnMetaData column) {}
+
+  /** Computes the layout of the file. It modifies the chunk metadata of the selections' footers. */
+  public ParquetAssembler(List<FileSelection> selections) throws IOException {
+    selections.forEach(this::planTransfers);
+    constantsOffset = nextOffset;
+    List<RowGroup> rowGroups = new ArrayList<>();
+    for (FileSelection selection : selections) {
+      for (RowGroup rowGroup : selection.rowGroups()) {
+        List<ColumnMetaData> columns = listColumns(selection, rowGroup);
+        for (ConstantColumn constant : selection.constants()) {
+          columns.add(constant.writeChunk(rowGroup.getNum_rows(), constantChunks, constantsOffset));
+        }
+        rowGroups.add(new RowGroup(columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
+            columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(), rowGroup.getNum_rows()));
+      }
+    }
+    footer = encodeFooter(new FileMetaData(1, selections.get(0).getSchema(), rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(), rowGroups));
+  }
+
+  /** Returns a file that has {@code schema} and no rows. */
+  public static byte[] createEmptyFile(List<SchemaElement> schema) throws IOException {
+    byte[] footer = encodeFooter(new FileMetaData(1, schema, 0, List.of()));
+    return ByteBuffer.allocate(ParquetFooter.MAGIC_BYTES + footer.length).put(encodeInteger(ParquetFooter.MAGIC)).put(footer).array();
+  }
+
+  private static byte[] encodeFooter(FileMetaData metadata) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, output);
+    output.write(encodeInteger(output.size()));
+    output.write(encodeInteger(ParquetFooter.MAGIC));
+    return output.toByteArray();
+  }
+
+  private static byte[] encodeInteger(int value) {
+    return ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(value).array();
+  }
+
+  private static List<ColumnMetaData> listColumns(FileSelection selection, RowGroup rowGroup) {
+    List<ColumnMetaData> columns = new ArrayList<>();
+    for (ParquetField field : selection.fields()) {
+      for (int index = 0; index < field.leafCount(); index++) {
+        columns.add(rowGroup.getColumns().get(field.firstLeafIndex() + index).getMeta_data());
+      }
+    }
+    return columns;
+  }
+
+  private void planTransfers(FileSelection selection) {
+    List<ColumnMetaData> columns = new ArrayList<>();
+    selection.rowGroups().forEach(rowGroup -> columns.addAll(listColumns(selection, rowGroup)));
+    columns.sort(Comparator.comparingLong(ParquetFooter::getOffset));
+    Transfer transfer = null;
+    for (ColumnMetaData column : columns) {
+      long offset = ParquetFooter.getOffset(column);
+      long end = offset + column.getTotal_compressed_size();
+      if (transfer == null || offset - transfer.sourceOffset() - transfer.length() > MAXIMUM_GAP_BYTES || end - transfer.sourceOffset() > MAXIMUM_REQUEST_BYTES) {
+        transfer = new Transfer(selection.footer(), offset, end - offset, nextOffset);
+        transfers.add(transfer);
+      } else {
+        transfer = new Transfer(transfer.source(), transfer.sourceOffset(), Math.max(transfer.length(), end - transfer.sourceOffset()), transfer.targetOffset());
+        transfers.set(transfers.size() - 1, transfer);
+      }
+      nextOffset = transfer.targetOffset() + transfer.length();
+      relocateColumn(column, transfer.targetOffset() - transfer.sourceOffset());
+      chunks.add(new CopiedChunk(selection.footer().getLocation(), column));
+    }
+  }
+
+  private static void relocateColumn(ColumnMetaData column, long shiftBytes) {
+    long offset = ParquetFooter.getOffset(column);
+    if (offset == column.getDictionary_page_offset()) {
+      column.setDictionary_page_offset(offset + shiftBytes);
+    } else {
+      column.unsetDictionary_page_offset();
+    }
+    column.setData_page_offset(Math.max(offset, column.getData_page_offset()) + shiftBytes);
+    column.unsetIndex_page_offset();
+    column.unsetBloom_filter_offset();
+    column.unsetBloom_filter_length();
+    column.unsetEncoding_stats();
+    // Most writers leave NaN out of the bounds, and DuckDB, which orders NaN last, would skip its row group.
+    if (column.getType() == Type.FLOAT || column.getType() == Type.DOUBLE) {
+      column.unsetStatistics();
+    }
+  }
+
+  /** Returns the minimum size of the file. */
+  public long getSizeBytes() {
+    return constantsOffset + constantChunks.size() + footer.length;
+  }
+
+  /** Fetches the chunks into {@code path}. A larger file keeps its size: the footer goes to its end. */
+  public void writeFile(Path path, Parallelism parallelism) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      RangeSink sink = RangeSink.of(channel);
+      sink.write(Math.max(channel.size(), getSizeBytes()) - footer.length, ByteBuffer.wrap(footer));
+      sink.write(0, ByteBuffer.wrap(encodeInteger(ParquetFooter.MAGIC)));
+      sink.write(constantsOffset, ByteBuffer.wrap(constantChunks.toByteArray()));
+      boolean isCached = transfers.stream().allMatch(transfer -> transfer.source().isCached(transfer.sourceOffset()));
+      (isCached ? Parallelism.SEQUENTIAL : parallelism).forEach(transfers, transfer -> runTransfer(transfer, sink));
+      PageChecksums checksums = new PageChecksums(channel);
+      for (CopiedChunk chunk : chunks) {
+        checksums.checkChunk(chunk.source(), chunk.column());
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  // A local write error is thrown after the request, so that the store does not take it for a failed request.
+  private static void runTransfer(Transfer transfer, RangeSink sink) {
+    AtomicReference<@Nullable IOException> writeFailure = new AtomicReference<>();
+    try {
+      transfer.source().readRange(transfer.sourceOffset(), transfer.length(), (position, data) -> {
+        try {
+          sink.write(position - transfer.sourceOffset() + transfer.targetOffset(), data);
+        } catch (IOException e) {
+          writeFailure.set(e);
+          data.position(data.limit());
+        }
+      });
+    } catch (IOException e) {
+      writeFailure.set(e);
+    }
+    IOException failure = writeFailure.get();
+    if (failure != null) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
