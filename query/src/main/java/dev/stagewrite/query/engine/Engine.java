@@ -75,11 +75,15 @@ public final class Engine implements AutoCloseable {
     }
     List<Path> allowedDirectories = new ArrayList<>(scratchSpace.listInputDirectories());
     allowedDirectories.add(directory);
-    long spillLimitBytes = Objects.requireNonNullElse(settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
+    long spillLimitBytes =
+        Objects.requireNonNullElse(
+            settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
       // The calendar would otherwise follow the machine's locale.
       execute(
-          "SET max_temp_directory_size = '" + spillLimitBytes + "B'; SET TimeZone = "
+          "SET max_temp_directory_size = '"
+              + spillLimitBytes
+              + "B'; SET TimeZone = "
               + Sql.quoteLiteral(settings.timeZone())
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
@@ -93,7 +97,6 @@ public final class Engine implements AutoCloseable {
   private static Properties createProperties(EngineSettings settings, Path directory) {
     Properties properties = new Properties();
     properties.setProperty("threads", String.valueOf(settings.threadCount()));
-    properties.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
     properties.setProperty("pin_threads", "off");
     properties.setProperty("async_threads", "0");
     properties.setProperty("memory_limit", settings.memoryLimitBytes() + "B");
@@ -133,10 +136,7 @@ public final class Engine implements AutoCloseable {
     return directory;
   }
 
-  /**
-   * Returns the connection, whose results are streamed. Convert its errors with {@link
-   * #toException}.
-   */
+  /** Returns the connection. Convert its errors with {@link #toException}. */
   public DuckDBConnection getConnection() {
     if (isCancelled) {
       throw StagewriteException.of(ErrorCode.FAILURE, "The query was cancelled");

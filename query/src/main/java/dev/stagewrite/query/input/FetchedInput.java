@@ -1,25 +1,26 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import java.util.function.Function;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.Set;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.core.StagewriteException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.SchemaElement;
 
 /** Local copies of an input's files. Several engines may read them at once, until it is closed. */
 public final class FetchedInput implements AutoCloseable {
-  private static final String UNFETCHED_MESSAGE = "Internal error: the query read a column that was not fetched";
+  private static final String UNFETCHED_MESSAGE =
+      "Internal error: the query read a column that was not fetched";
 
   private final InputFetcher fetcher;
   private final PinnedInput input;
@@ -39,7 +40,10 @@ public final class FetchedInput implements AutoCloseable {
 
   void addFile(String selectList, List<SchemaElement> schema, ScratchFile file) {
     files.add(file);
-    scans.computeIfAbsent(schema, key -> new Scan(selectList, new ArrayList<>())).paths().add(file.getPath());
+    scans
+        .computeIfAbsent(schema, key -> new Scan(selectList, new ArrayList<>()))
+        .paths()
+        .add(file.getPath());
   }
 
   /** Returns a SELECT of all columns of the input. Reading one that was not fetched is an error. */
@@ -50,24 +54,46 @@ public final class FetchedInput implements AutoCloseable {
     if (scans.isEmpty()) {
       return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
     }
-    return input.columns().stream().allMatch(column -> columnNames.contains(column.name())) ? formatScans()
-        : formatSelect(column -> columnNames.contains(column.name()) ? Sql.quoteIdentifier(column.name())
-            : "error(" + Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name()) + ")::" + column.type()) + " FROM (" + formatScans() + ")";
+    return input.columns().stream().allMatch(column -> columnNames.contains(column.name()))
+        ? formatScans()
+        : formatSelect(
+                column ->
+                    columnNames.contains(column.name())
+                        ? Sql.quoteIdentifier(column.name())
+                        : "error("
+                            + Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name())
+                            + ")::"
+                            + column.type())
+            + " FROM ("
+            + formatScans()
+            + ")";
   }
 
   private String formatSelect(Function<Column, String> formatValue) {
-    return input.columns().stream().map(column -> formatValue.apply(column) + " AS " + Sql.quoteIdentifier(column.name())).collect(Collectors.joining(", ", "SELECT ", ""));
+    return input.columns().stream()
+        .map(column -> formatValue.apply(column) + " AS " + Sql.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", ", "SELECT ", ""));
   }
 
   private String formatScans() {
     return scans.values().stream()
-        .map(scan -> "SELECT " + scan.selectList() + " FROM read_parquet(" + Sql.quoteList(scan.paths()) + ", hive_partitioning = false)")
+        .map(
+            scan ->
+                "SELECT "
+                    + scan.selectList()
+                    + " FROM read_parquet("
+                    + Sql.quoteList(scan.paths())
+                    + ", hive_partitioning = false)")
         .collect(Collectors.joining(" UNION ALL "));
   }
 
-  /** Creates or replaces the view that has the input's name. It must not be read after {@link #close}. */
+  /**
+   * Creates or replaces the view that has the input's name. It must not be read after {@link
+   * #close}.
+   */
   public void attachView(Engine engine) {
-    engine.execute("CREATE OR REPLACE VIEW " + Sql.quoteIdentifier(input.name()) + " AS " + getSelectSql());
+    engine.execute(
+        "CREATE OR REPLACE VIEW " + Sql.quoteIdentifier(input.name()) + " AS " + getSelectSql());
   }
 
   /** Returns whether a query failed because it read a column that was not fetched. */
@@ -76,12 +102,15 @@ public final class FetchedInput implements AutoCloseable {
   }
 
   /**
-   * Returns an error that names the object if a query failed because one of the files is corrupt, and
-   * otherwise {@code failure}. It may read the input again.
+   * Returns an error that names the object if a query failed because one of the files is corrupt,
+   * and otherwise {@code failure}. It may read the input again.
    */
   public StagewriteException explainFailure(StagewriteException failure) {
     String message = String.valueOf(failure.getMessage());
-    if (!(failure.getCause() instanceof SQLException) || isUnfetchedColumnFailure(failure) || scans.isEmpty() || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
+    if (!(failure.getCause() instanceof SQLException)
+        || isUnfetchedColumnFailure(failure)
+        || scans.isEmpty()
+        || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
       return failure;
     }
     List<InputFile> suspects = input.files();
@@ -90,11 +119,16 @@ public final class FetchedInput implements AutoCloseable {
       List<InputFile> firstHalf = suspects.subList(0, suspects.size() / 2);
       try (FetchedInput half = fetcher.fetchInput(input.withFiles(firstHalf), columnNames)) {
         Optional<StagewriteException> halfFailure = half.findScanFailure();
-        suspects = halfFailure.isPresent() ? firstHalf : suspects.subList(firstHalf.size(), suspects.size());
+        suspects =
+            halfFailure.isPresent()
+                ? firstHalf
+                : suspects.subList(firstHalf.size(), suspects.size());
         scanFailure = halfFailure.isPresent() ? halfFailure : scanFailure;
       }
     }
-    return scanFailure.isEmpty() ? failure : ParquetFooter.createCorruptException(suspects.get(0).location(), scanFailure.get());
+    return scanFailure.isEmpty()
+        ? failure
+        : ParquetFooter.createCorruptException(suspects.get(0).location(), scanFailure.get());
   }
 
   private Optional<StagewriteException> findScanFailure() {

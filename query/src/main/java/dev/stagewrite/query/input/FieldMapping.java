@@ -2,11 +2,11 @@ package dev.stagewrite.query.input;
 
 import java.io.IOException;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.Schema;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the columns of an Iceberg data file their names in the table's schema.
@@ -15,16 +15,23 @@ import org.apache.parquet.format.SchemaElement;
  * @param idsByName the ids of top-level columns, for imported files that have no field ids
  */
 public record FieldMapping(Map<Integer, String> namesById, Map<String, Integer> idsByName) {
-  /** Marks a column of {@code idsByName} whose nested fields changed, so that their names prove nothing. */
+  /**
+   * Marks a column of {@code idsByName} whose nested fields changed, so that their names prove
+   * nothing.
+   */
   static final int UNMATCHABLE_ID = -1;
 
   static FieldMapping of(Schema schema, Map<String, Integer> idsByName) {
     Map<Integer, Integer> parentIds = TypeUtil.indexParents(schema.asStruct());
     Map<Integer, String> namesById = new TreeMap<>();
-    TypeUtil.indexById(schema.asStruct()).forEach((id, field) -> {
-      Integer parentId = parentIds.get(id);
-      namesById.put(id, parentId == null || schema.findType(parentId).isStructType() ? field.name() : "");
-    });
+    TypeUtil.indexById(schema.asStruct())
+        .forEach(
+            (id, field) -> {
+              Integer parentId = parentIds.get(id);
+              namesById.put(
+                  id,
+                  parentId == null || schema.findType(parentId).isStructType() ? field.name() : "");
+            });
     return new FieldMapping(namesById, idsByName);
   }
 
@@ -34,18 +41,28 @@ public record FieldMapping(Map<Integer, String> namesById, Map<String, Integer> 
       return namesById.get(column.getField_id());
     }
     if (idsByName.isEmpty()) {
-      throw new IOException("column '" + column.getName() + "' has no field id, and the table has no name mapping");
+      throw new IOException(
+          "column '" + column.getName() + "' has no field id, and the table has no name mapping");
     }
     Integer id = idsByName.get(column.getName());
     if (id != null && id == UNMATCHABLE_ID) {
-      throw new IOException("column '" + column.getName() + "' has no field ids, and its nested fields changed; rewrite the file");
+      throw new IOException(
+          "column '"
+              + column.getName()
+              + "' has no field ids, and its nested fields changed; rewrite the file");
     }
     return id == null ? null : namesById.get(id);
   }
 
-  /** Returns the current name of a nested field. A dropped field gets a name that matches no field. */
+  /**
+   * Returns the current name of a nested field. A dropped field gets a name that matches no field.
+   */
   String getNestedName(SchemaElement field) {
-    String name = field.isSetField_id() ? namesById.getOrDefault(field.getField_id(), "stagewrite_dropped_" + field.getField_id()) : "";
+    String name =
+        field.isSetField_id()
+            ? namesById.getOrDefault(
+                field.getField_id(), "stagewrite_dropped_" + field.getField_id())
+            : "";
     return name.isEmpty() ? field.getName() : name;
   }
 }

@@ -1,17 +1,17 @@
 package dev.stagewrite.query.input;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.io.UncheckedIOException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range of each column of one Parquet file, packed into about 20 bytes a column, because the
@@ -47,7 +47,9 @@ final class FileBounds {
     try (DataInputStream input = new DataInputStream(new ByteArrayInputStream(content))) {
       ValueRange range = ValueRange.UNKNOWN;
       for (int index = 0; index <= fieldIndex; index++) {
-        range = new ValueRange(readBound(input), readBound(input), input.readBoolean(), input.readBoolean());
+        range =
+            new ValueRange(
+                readBound(input), readBound(input), input.readBoolean(), input.readBoolean());
       }
       return range;
     } catch (IOException e) {
@@ -55,8 +57,10 @@ final class FileBounds {
     }
   }
 
-  private static void writeBound(@Nullable Object bound, DataOutputStream output) throws IOException {
-    byte[] bytes = bound instanceof BigDecimal number ? number.unscaledValue().toByteArray() : (byte[]) bound;
+  private static void writeBound(@Nullable Object bound, DataOutputStream output)
+      throws IOException {
+    byte[] bytes =
+        bound instanceof BigDecimal number ? number.unscaledValue().toByteArray() : (byte[]) bound;
     if (bytes == null || bytes.length > MAXIMUM_BOUND_BYTES) {
       output.writeByte(UNKNOWN);
       return;

@@ -1,17 +1,17 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.ConstantColumn;
 import dev.stagewrite.query.input.parquet.FileSelection;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import dev.stagewrite.query.engine.Sql;
 import java.util.StringJoiner;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -19,7 +19,8 @@ import org.apache.parquet.format.SchemaElement;
 /** Matches the columns of each file with those of its input, and selects the row groups to read. */
 final class FileSelector {
   /** Carries the row count of a file that has none of the needed columns. */
-  private static final ConstantColumn PLACEHOLDER = new ConstantColumn("stagewrite_placeholder", null);
+  private static final ConstantColumn PLACEHOLDER =
+      new ConstantColumn("stagewrite_placeholder", null);
 
   private final PinnedInput input;
   private final Set<String> columnNames;
@@ -46,24 +47,34 @@ final class FileSelector {
         if (field != null) {
           fields.add(renameField(field, column.name()));
         } else if (file.partitionValues().containsKey(column.name())) {
-          constants.add(new ConstantColumn(column.name(), file.partitionValues().get(column.name())));
+          constants.add(
+              new ConstantColumn(column.name(), file.partitionValues().get(column.name())));
         }
       }
     }
     List<RowGroup> rowGroups = new ArrayList<>();
     for (int index = 0; index < footer.getMetadata().getRow_groupsSize(); index++) {
       RowGroup rowGroup = footer.getMetadata().getRow_groups().get(index);
-      if (rowGroup.getNum_rows() > 0 && file.selectsRowGroup(index, ParquetFooter.getOffset(rowGroup)) && mayMatch(rowGroup, fieldsByName)) {
+      if (rowGroup.getNum_rows() > 0
+          && file.selectsRowGroup(index, ParquetFooter.getOffset(rowGroup))
+          && mayMatch(rowGroup, fieldsByName)) {
         rowGroups.add(rowGroup);
       }
     }
-    return new FileSelection(footer, rowGroups, fields, fields.isEmpty() && constants.isEmpty() ? List.of(PLACEHOLDER) : constants);
+    return new FileSelection(
+        footer,
+        rowGroups,
+        fields,
+        fields.isEmpty() && constants.isEmpty() ? List.of(PLACEHOLDER) : constants);
   }
 
   private Map<String, ParquetField> matchFields(ParquetFooter footer) throws IOException {
     Map<String, ParquetField> fieldsByName = new HashMap<>();
     for (ParquetField field : footer.getFields()) {
-      String name = input.fieldMapping() == null ? field.getRoot().getName() : input.fieldMapping().findName(field.getRoot());
+      String name =
+          input.fieldMapping() == null
+              ? field.getRoot().getName()
+              : input.fieldMapping().findName(field.getRoot());
       if (name != null && fieldsByName.put(SqlTypes.foldName(name), field) != null) {
         throw new IOException("it has two columns named '" + name + "', ignoring case");
       }
@@ -99,26 +110,45 @@ final class FileSelector {
   /** Returns the expressions that convert a copy's columns to the needed columns of the input. */
   String formatSelectList(FileSelection selection) {
     Map<String, String> expressions = new HashMap<>();
-    selection.constants().forEach(constant -> expressions.put(constant.name(), Sql.quoteIdentifier(constant.name())));
+    selection
+        .constants()
+        .forEach(
+            constant -> expressions.put(constant.name(), Sql.quoteIdentifier(constant.name())));
     Map<String, SchemaElement> elements = new HashMap<>();
     selection.fields().forEach(field -> elements.put(field.getRoot().getName(), field.getRoot()));
     StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
     for (Column column : input.columns()) {
       if (columnNames.contains(column.name())) {
         SchemaElement element = elements.get(column.name());
-        selectList.add("CAST(" + (element == null ? expressions.getOrDefault(column.name(), "NULL") : formatValue(element, column)) + " AS " + column.type() + ") AS " + Sql.quoteIdentifier(column.name()));
+        selectList.add(
+            "CAST("
+                + (element == null
+                    ? expressions.getOrDefault(column.name(), "NULL")
+                    : formatValue(element, column))
+                + " AS "
+                + column.type()
+                + ") AS "
+                + Sql.quoteIdentifier(column.name()));
       }
     }
     return selectList.toString();
   }
 
-  /** An Iceberg timestamp counts from the epoch whatever the file's annotation, but a cast would apply the time zone. */
+  /**
+   * An Iceberg timestamp counts from the epoch whatever the file's annotation, but a cast would
+   * apply the time zone.
+   */
   private String formatValue(SchemaElement element, Column column) {
     String value = Sql.quoteIdentifier(column.name());
-    boolean isInstant = element.isSetLogicalType() && element.getLogicalType().isSetTIMESTAMP() && element.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC();
+    boolean isInstant =
+        element.isSetLogicalType()
+            && element.getLogicalType().isSetTIMESTAMP()
+            && element.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC();
     if (input.fieldMapping() != null && !isInstant && column.type().equals(SqlTypes.TIMESTAMPTZ)) {
       return "make_timestamptz(epoch_us(" + value + "))";
     }
-    return isInstant && column.type().equals("TIMESTAMP") ? "make_timestamp(epoch_us(" + value + "))" : value;
+    return isInstant && column.type().equals("TIMESTAMP")
+        ? "make_timestamp(epoch_us(" + value + "))"
+        : value;
   }
 }

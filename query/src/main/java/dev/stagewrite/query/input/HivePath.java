@@ -1,12 +1,14 @@
 package dev.stagewrite.query.input;
 
-import java.util.LinkedHashMap;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.net.URLDecoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.storage.Location;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the {@code name=value} directories of a path. */
 final class HivePath {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
@@ -22,7 +24,9 @@ final class HivePath {
       int separator = segments[index].indexOf('=');
       if (separator > 0) {
         String value = segments[index].substring(separator + 1);
-        values.put(decodeText(segments[index].substring(0, separator)), value.equals(NULL_VALUE) ? null : decodeText(value));
+        values.put(
+            decodeText(segments[index].substring(0, separator)),
+            value.equals(NULL_VALUE) ? null : decodeText(value));
       }
     }
     return values;
@@ -30,6 +34,7 @@ final class HivePath {
 
   /** Hive escapes with percent signs, and a plus sign is itself. */
   private static String decodeText(String text) {
-    return URLDecoder.decode(LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    return URLDecoder.decode(
+        LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
   }
 }

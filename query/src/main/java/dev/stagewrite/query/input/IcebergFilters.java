@@ -1,15 +1,19 @@
 package dev.stagewrite.query.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.util.List;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Types;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
-/** Converts filters to an Iceberg expression, which prunes by partition transforms and column bounds. */
+/**
+ * Converts filters to an Iceberg expression, which prunes by partition transforms and column
+ * bounds.
+ */
 final class IcebergFilters {
   private IcebergFilters() {}
 
@@ -19,10 +23,17 @@ final class IcebergFilters {
       String name = filter.column().name();
       Type type = schema.asStruct().fieldType(name);
       // Iceberg takes a dot for a nested field, and orders -0.0 before 0.0.
-      boolean hasZero = RangeFilter.isFloatingPoint(filter.column()) && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
+      boolean hasZero =
+          RangeFilter.isFloatingPoint(filter.column())
+              && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
       if (!name.contains(".") && type.isPrimitiveType() && !hasZero) {
         try {
-          conjunction = Expressions.and(conjunction, toPredicate(filter, filter.values().stream().map(value -> toValue(type, value)).toList()));
+          conjunction =
+              Expressions.and(
+                  conjunction,
+                  toPredicate(
+                      filter,
+                      filter.values().stream().map(value -> toValue(type, value)).toList()));
         } catch (ArithmeticException e) {
           continue;
         }
@@ -54,7 +65,8 @@ final class IcebergFilters {
       case LONG -> Long.valueOf(number.longValueExact());
       case FLOAT -> Float.valueOf(number.floatValue());
       case DOUBLE -> Double.valueOf(number.doubleValue());
-      case DATE -> Integer.valueOf(Math.toIntExact(number.longValueExact() / ValueRange.SECONDS_PER_DAY));
+      case DATE ->
+          Integer.valueOf(Math.toIntExact(number.longValueExact() / ValueRange.SECONDS_PER_DAY));
       case TIMESTAMP -> Long.valueOf(number.movePointRight(6).longValueExact());
       default -> number.setScale(((Types.DecimalType) type).scale());
     };

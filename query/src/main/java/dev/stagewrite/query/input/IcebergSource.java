@@ -1,40 +1,37 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Collection;
-import dev.stagewrite.query.engine.Column;
-import org.apache.iceberg.DataFile;
-import dev.stagewrite.core.table.Environment;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
-import org.apache.iceberg.FileFormat;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.StoreFileIo;
+import dev.stagewrite.query.engine.Column;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.io.IOException;
 import java.util.List;
-import org.apache.iceberg.util.ByteBuffers;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.avro.AvroRuntimeException;
-import dev.stagewrite.core.storage.Location;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.table.StoreFileIo;
-import org.apache.iceberg.TableMetadata;
-import java.util.TreeMap;
-import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Types;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ManifestEvaluator;
@@ -42,10 +39,22 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. It reads manifests only: no footer and no listing. */
 public final class IcebergSource implements InputSource {
-  private static final List<String> MANIFEST_COLUMNS = List.of("file_path", "file_format", "file_size_in_bytes", "record_count", "partition", "split_offsets", "key_metadata");
+  private static final List<String> MANIFEST_COLUMNS =
+      List.of(
+          "file_path",
+          "file_format",
+          "file_size_in_bytes",
+          "record_count",
+          "partition",
+          "split_offsets",
+          "key_metadata");
 
   private final Environment environment;
   private final String name;
@@ -58,10 +67,15 @@ public final class IcebergSource implements InputSource {
   private final List<ManifestFile> manifests;
 
   /**
-   * Opens a snapshot, which is null for a table that never had one. The current snapshot is read with
-   * the current schema, and any other with its own. Delete files are refused.
+   * Opens a snapshot, which is null for a table that never had one. The current snapshot is read
+   * with the current schema, and any other with its own. Delete files are refused.
    */
-  public IcebergSource(Environment environment, String name, Location location, TableMetadata metadata, @Nullable Snapshot snapshot) {
+  public IcebergSource(
+      Environment environment,
+      String name,
+      Location location,
+      TableMetadata metadata,
+      @Nullable Snapshot snapshot) {
     this.environment = environment;
     this.name = name;
     this.location = location;
@@ -69,21 +83,32 @@ public final class IcebergSource implements InputSource {
     this.snapshot = snapshot;
     schema = getSchema(metadata, snapshot);
     columns = IcebergTypes.toColumns(schema);
-    if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count() < columns.size()) {
-      throw StagewriteException.ofInvalidInput("Table %s has columns whose names differ only in case", location);
+    if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
+        < columns.size()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s has columns whose names differ only in case", location);
     }
     fileIo = new StoreFileIo(environment.store());
-    manifests = snapshot == null ? List.of() : snapshot.allManifests(fileIo).stream().filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles()).toList();
+    manifests =
+        snapshot == null
+            ? List.of()
+            : snapshot.allManifests(fileIo).stream()
+                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
+                .toList();
     for (ManifestFile manifest : manifests) {
       if (manifest.content() != ManifestContent.DATA) {
-        throw StagewriteException.ofInvalidInput("Table %s has delete files (manifest %s), which are not supported. Compact the table first", location, manifest.path());
+        throw StagewriteException.ofInvalidInput(
+            "Table %s has delete files (manifest %s), which are not supported. Compact the table first",
+            location, manifest.path());
       }
     }
   }
 
   /** Returns the schema with which a snapshot is read. */
   public static Schema getSchema(TableMetadata metadata, @Nullable Snapshot snapshot) {
-    return snapshot == null || snapshot.equals(metadata.currentSnapshot()) ? metadata.schema() : metadata.schemasById().getOrDefault(snapshot.schemaId(), metadata.schema());
+    return snapshot == null || snapshot.equals(metadata.currentSnapshot())
+        ? metadata.schema()
+        : metadata.schemasById().getOrDefault(snapshot.schemaId(), metadata.schema());
   }
 
   @Override
@@ -93,19 +118,36 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public long sumSizeBytes() {
-    String total = snapshot == null || snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
+    String total =
+        snapshot == null || snapshot.summary() == null
+            ? null
+            : snapshot.summary().get(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
     return total != null ? Long.parseLong(total) : pinInput(List.of()).sumSizeBytes();
   }
 
   @Override
   public List<String> getPartitionColumns() {
-    List<Collection<String>> namesOfSpecs = manifests.stream().map(ManifestFile::partitionSpecId).distinct().map(id -> findIdentityColumns(metadata.spec(id)).values()).toList();
+    List<Collection<String>> namesOfSpecs =
+        manifests.stream()
+            .map(ManifestFile::partitionSpecId)
+            .distinct()
+            .map(id -> findIdentityColumns(metadata.spec(id)).values())
+            .toList();
     // 0.0 and -0.0 are one key in SQL and two partitions.
-    return columns.stream().filter(column -> !RangeFilter.isFloatingPoint(column)).map(Column::name)
-        .filter(column -> !namesOfSpecs.isEmpty() && namesOfSpecs.stream().allMatch(names -> names.contains(column))).toList();
+    return columns.stream()
+        .filter(column -> !RangeFilter.isFloatingPoint(column))
+        .map(Column::name)
+        .filter(
+            column ->
+                !namesOfSpecs.isEmpty()
+                    && namesOfSpecs.stream().allMatch(names -> names.contains(column)))
+        .toList();
   }
 
-  /** Returns the top-level source column of each identity field, by its index in the partition tuple. */
+  /**
+   * Returns the top-level source column of each identity field, by its index in the partition
+   * tuple.
+   */
   private Map<Integer, String> findIdentityColumns(PartitionSpec spec) {
     Map<Integer, String> names = new HashMap<>();
     for (int index = 0; index < spec.fields().size(); index++) {
@@ -125,38 +167,78 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
-    Expression filter = IcebergFilters.toExpression(RangeFilter.parseFilters(filters, columns), schema);
+    Expression filter =
+        IcebergFilters.toExpression(RangeFilter.parseFilters(filters, columns), schema);
     Map<Integer, PartitionSpec> specs = new HashMap<>();
-    manifests.forEach(manifest -> specs.computeIfAbsent(manifest.partitionSpecId(), id -> metadata.spec(id).toUnbound().bind(schema, true)));
-    List<InputFile> files = environment.parallelism().map(manifests, manifest -> readManifest(manifest, specs, filter)).stream().flatMap(List::stream).toList();
-    return new PinnedInput(name, columns, files, filters, FieldMapping.of(schema, readNameMapping()));
+    manifests.forEach(
+        manifest ->
+            specs.computeIfAbsent(
+                manifest.partitionSpecId(),
+                id -> metadata.spec(id).toUnbound().bind(schema, true)));
+    List<InputFile> files =
+        environment
+            .parallelism()
+            .map(manifests, manifest -> readManifest(manifest, specs, filter))
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    return new PinnedInput(
+        name, columns, files, filters, FieldMapping.of(schema, readNameMapping()));
   }
 
-  private List<InputFile> readManifest(ManifestFile manifest, Map<Integer, PartitionSpec> specs, Expression filter) {
+  private List<InputFile> readManifest(
+      ManifestFile manifest, Map<Integer, PartitionSpec> specs, Expression filter) {
     PartitionSpec spec = requireNonNull(specs.get(manifest.partitionSpecId()));
     List<InputFile> files = new ArrayList<>();
     if (!ManifestEvaluator.forRowFilter(filter, spec, true).eval(manifest)) {
       return files;
     }
     Map<Integer, String> identityColumns = findIdentityColumns(spec);
-    try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, fileIo, specs).select(MANIFEST_COLUMNS).filterRows(filter)) {
+    try (ManifestReader<DataFile> reader =
+        ManifestFiles.read(manifest, fileIo, specs).select(MANIFEST_COLUMNS).filterRows(filter)) {
       for (DataFile file : reader) {
         if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
-          throw StagewriteException.ofInvalidInput("Data file %s of table %s is not unencrypted Parquet, the only supported format", file.location(), location);
+          throw StagewriteException.ofInvalidInput(
+              "Data file %s of table %s is not unencrypted Parquet, the only supported format",
+              file.location(), location);
         }
-        Map<String, @Nullable String> values = identityColumns.isEmpty() ? Map.of() : new TreeMap<>();
-        identityColumns.forEach((index, column) -> values.put(column, formatValue(schema.asStruct().fieldType(column), file.partition().get(index, Object.class))));
-        files.add(new InputFile(parseLocation(file.location()), file.fileSizeInBytes(), null, values, null, null, Objects.requireNonNullElse(file.splitOffsets(), List.of()), null));
+        Map<String, @Nullable String> values =
+            identityColumns.isEmpty() ? Map.of() : new TreeMap<>();
+        identityColumns.forEach(
+            (index, column) ->
+                values.put(
+                    column,
+                    formatValue(
+                        schema.asStruct().fieldType(column),
+                        file.partition().get(index, Object.class))));
+        files.add(
+            new InputFile(
+                parseLocation(file.location()),
+                file.fileSizeInBytes(),
+                null,
+                values,
+                null,
+                null,
+                Objects.requireNonNullElse(file.splitOffsets(), List.of()),
+                null));
       }
       return files;
     } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw new StagewriteException(ErrorCode.INVALID_INPUT, "Cannot read manifest " + manifest.path() + ": " + e.getMessage(), e);
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "Cannot read manifest " + manifest.path() + ": " + e.getMessage(),
+          e);
     }
   }
 
-  /** Most paths are already normalized, and parsing 250,000 of them would take longer than reading the manifests. */
+  /**
+   * Most paths are already normalized, and parsing 250,000 of them would take longer than reading
+   * the manifests.
+   */
   private static Location parseLocation(String path) {
-    return path.startsWith("s3://") || path.startsWith("file:///") ? new Location(path) : Location.parse(path);
+    return path.startsWith("s3://") || path.startsWith("file:///")
+        ? new Location(path)
+        : Location.parse(path);
   }
 
   /** Returns text that DuckDB casts to the value, and that differs for different values. */
@@ -170,10 +252,23 @@ public final class IcebergSource implements InputSource {
   private Map<String, Integer> readNameMapping() {
     Map<String, Integer> idsByName = new TreeMap<>();
     String json = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    for (MappedField field : json == null ? List.<MappedField>of() : NameMappingParser.fromJson(json).asMappedFields().fields()) {
+    for (MappedField field :
+        json == null
+            ? List.<MappedField>of()
+            : NameMappingParser.fromJson(json).asMappedFields().fields()) {
       if (field.id() != null) {
-        boolean hasChanged = metadata.schemas().stream().map(version -> version.findType(field.id())).filter(type -> type != null && type.isNestedType()).distinct().count() > 1;
-        field.names().forEach(alias -> idsByName.put(alias, hasChanged ? FieldMapping.UNMATCHABLE_ID : field.id()));
+        boolean hasChanged =
+            metadata.schemas().stream()
+                    .map(version -> version.findType(field.id()))
+                    .filter(type -> type != null && type.isNestedType())
+                    .distinct()
+                    .count()
+                > 1;
+        field
+            .names()
+            .forEach(
+                alias ->
+                    idsByName.put(alias, hasChanged ? FieldMapping.UNMATCHABLE_ID : field.id()));
       }
     }
     return idsByName;

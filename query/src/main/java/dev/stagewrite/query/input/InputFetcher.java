@@ -1,30 +1,35 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.query.input.parquet.FileSelection;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.parquet.FileSelection;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import dev.stagewrite.core.StagewriteException;
+import java.util.function.Function;
 import org.apache.parquet.format.SchemaElement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Copies the needed columns and row groups of an input to local files. It needs no engine. Thread-safe. */
+/**
+ * Copies the needed columns and row groups of an input to local files. It needs no engine.
+ * Thread-safe.
+ */
 public final class InputFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(InputFetcher.class);
+
   /** The number of files whose footers are held in memory together. */
   private static final int WINDOW_FILE_COUNT = 256;
+
   private static final int FOOTER_CONCURRENCY = 32;
   private static final int CHUNK_CONCURRENCY = 8;
 
@@ -38,7 +43,8 @@ public final class InputFetcher {
    * @param scratchRoot that of the engines that will read the files
    * @param attachments returns the location of a plan attachment
    */
-  public InputFetcher(Environment environment, Path scratchRoot, Function<String, Location> attachments) {
+  public InputFetcher(
+      Environment environment, Path scratchRoot, Function<String, Location> attachments) {
     this.environment = environment;
     this.scratchRoot = scratchRoot;
     this.attachments = attachments;
@@ -46,9 +52,12 @@ public final class InputFetcher {
 
   /** Creates a fetcher for inputs that are not CSV. */
   public InputFetcher(Environment environment, Path scratchRoot) {
-    this(environment, scratchRoot, name -> {
-      throw new IllegalStateException("No plan holds attachment " + name);
-    });
+    this(
+        environment,
+        scratchRoot,
+        name -> {
+          throw new IllegalStateException("No plan holds attachment " + name);
+        });
   }
 
   Path getScratchRoot() {
@@ -61,21 +70,34 @@ public final class InputFetcher {
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     try {
       for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
-        List<InputFile> files = input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
+        List<InputFile> files =
+            input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
         Map<List<SchemaElement>, List<FileSelection>> selectionsBySchema = new LinkedHashMap<>();
-        for (FileSelection selection : environment.parallelism().withLimit(FOOTER_CONCURRENCY).map(files, file -> selector.selectParts(file, readFooter(file)))) {
+        for (FileSelection selection :
+            environment
+                .parallelism()
+                .withLimit(FOOTER_CONCURRENCY)
+                .map(files, file -> selector.selectParts(file, readFooter(file)))) {
           if (!selection.rowGroups().isEmpty()) {
-            selectionsBySchema.computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>()).add(selection);
+            selectionsBySchema
+                .computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>())
+                .add(selection);
           }
         }
         for (List<FileSelection> selections : selectionsBySchema.values()) {
-          fetched.addFile(selector.formatSelectList(selections.get(0)), selections.get(0).getSchema(), writeFile(new ParquetAssembler(selections)));
+          fetched.addFile(
+              selector.formatSelectList(selections.get(0)),
+              selections.get(0).getSchema(),
+              writeFile(new ParquetAssembler(selections)));
         }
       }
       return fetched;
     } catch (IOException e) {
       fetched.close();
-      throw new StagewriteException(ErrorCode.FAILURE, "Cannot store the files of input '" + input.name() + "' in " + scratchRoot + ": " + e, e);
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Cannot store the files of input '" + input.name() + "' in " + scratchRoot + ": " + e,
+          e);
     } catch (RuntimeException e) {
       fetched.close();
       throw e;
@@ -83,7 +105,11 @@ public final class InputFetcher {
   }
 
   private ParquetFooter readFooter(InputFile file) {
-    return ParquetFooter.read(environment.store(), file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()), file.etag(), file.sizeBytes());
+    return ParquetFooter.read(
+        environment.store(),
+        file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()),
+        file.etag(),
+        file.sizeBytes());
   }
 
   private ScratchFile writeFile(ParquetAssembler assembler) throws IOException {

@@ -1,12 +1,12 @@
 package dev.stagewrite.query.input;
 
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.stagewrite.core.storage.Location;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pinned Parquet file, or some of its row groups.
@@ -17,12 +17,19 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param byteRange selects the row groups that start in this range; null selects all
  * @param rowGroupRange selects row groups by index; null selects all
  * @param rowGroupOffsets where the row groups start, if known; used to split, and not stored
- * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV file
+ * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV
+ *     file
  */
 public record InputFile(
-    Location location, long sizeBytes, @Nullable String etag,
-    @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.ALWAYS) Map<String, @Nullable String> partitionValues,
-    @Nullable Range byteRange, @Nullable Range rowGroupRange, @JsonIgnore List<Long> rowGroupOffsets, @Nullable String attachmentName) {
+    Location location,
+    long sizeBytes,
+    @Nullable String etag,
+    @JsonInclude(value = JsonInclude.Include.NON_EMPTY, content = JsonInclude.Include.ALWAYS)
+        Map<String, @Nullable String> partitionValues,
+    @Nullable Range byteRange,
+    @Nullable Range rowGroupRange,
+    @JsonIgnore List<Long> rowGroupOffsets,
+    @Nullable String attachmentName) {
   /** The {@code length} positions from {@code start}. */
   public record Range(long start, long length) {
     boolean contains(long position) {
@@ -43,12 +50,28 @@ public record InputFile(
 
   /** Selects the row groups that start in the given bytes. */
   public InputFile withByteRange(long offset, long length) {
-    return new InputFile(location, sizeBytes, etag, partitionValues, new Range(offset, length), rowGroupRange, List.of(), attachmentName);
+    return new InputFile(
+        location,
+        sizeBytes,
+        etag,
+        partitionValues,
+        new Range(offset, length),
+        rowGroupRange,
+        List.of(),
+        attachmentName);
   }
 
   /** Selects {@code count} row groups from {@code firstIndex}. */
   public InputFile withRowGroups(int firstIndex, int count) {
-    return new InputFile(location, sizeBytes, etag, partitionValues, byteRange, new Range(firstIndex, count), List.of(), attachmentName);
+    return new InputFile(
+        location,
+        sizeBytes,
+        etag,
+        partitionValues,
+        byteRange,
+        new Range(firstIndex, count),
+        List.of(),
+        attachmentName);
   }
 
   /** Returns the size of the byte range, or else of the file. */
@@ -58,6 +81,7 @@ public record InputFile(
   }
 
   boolean selectsRowGroup(int index, long offset) {
-    return (byteRange == null || byteRange.contains(offset)) && (rowGroupRange == null || rowGroupRange.contains(index));
+    return (byteRange == null || byteRange.contains(offset))
+        && (rowGroupRange == null || rowGroupRange.contains(index));
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import java.util.List;
+
 /**
  * A condition that the query applies to every row of an input. Files and row groups in which no row
  * can satisfy it are skipped; the query still applies it to the other rows.
@@ -10,5 +11,14 @@ import java.util.List;
  */
 public record InputFilter(String column, Operator operator, List<String> values) {
   /** How the column is compared with the values. */
-  public enum Operator { EQ, LT, LE, GT, GE, IN, IS_NULL, IS_NOT_NULL }
+  public enum Operator {
+    EQ,
+    LT,
+    LE,
+    GT,
+    GE,
+    IN,
+    IS_NULL,
+    IS_NOT_NULL
+  }
 }

@@ -1,38 +1,43 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.io.ByteArrayInputStream;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import java.util.HashSet;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import java.util.Map;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import dev.stagewrite.core.storage.Payload;
-import java.util.Set;
-import dev.stagewrite.core.StagewriteException;
-import java.util.stream.Stream;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.query.engine.Engine;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.zip.GZIPInputStream;
 
 /** Decides what the locations of an input are, and fixes their content. Not thread-safe. */
 public final class InputResolver {
-  private static final Pattern METADATA_PATTERN = Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
+  private static final Pattern METADATA_PATTERN =
+      Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
+
   /** Paths that mark a table, whose directory also holds uncommitted and deleted files. */
-  private static final Pattern TABLE_MARKER_PATTERN = Pattern.compile("(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+  private static final Pattern TABLE_MARKER_PATTERN =
+      Pattern.compile(
+          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+
   private static final Pattern HIDDEN_PATTERN = Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))");
 
   private final Environment environment;
@@ -40,7 +45,10 @@ public final class InputResolver {
   private final long startNanos = System.nanoTime();
   private final Map<String, Payload> attachments = new TreeMap<>();
 
-  /** Creates a resolver at the time of the submit, from which the staleness bound of listings counts. */
+  /**
+   * Creates a resolver at the time of the submit, from which the staleness bound of listings
+   * counts.
+   */
   public InputResolver(Environment environment, Engine engine) {
     this.environment = environment;
     this.engine = engine;
@@ -56,26 +64,36 @@ public final class InputResolver {
     return openInput(name, locations).pinInput(List.of());
   }
 
-  /** Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV. */
+  /**
+   * Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV.
+   */
   public InputSource openInput(String name, List<Location> locations) {
-    List<Optional<ObjectInfo>> objects = environment.parallelism().map(locations, environment.store()::headObject);
+    List<Optional<ObjectInfo>> objects =
+        environment.parallelism().map(locations, environment.store()::headObject);
     List<ObjectInfo> files = new ArrayList<>();
     for (int index = 0; index < locations.size(); index++) {
       Location location = locations.get(index);
       Optional<ObjectInfo> object = objects.get(index);
-      Optional<TableMetadata> metadata = object.isEmpty() || isMetadata(location) ? findMetadata(location, object.isPresent()) : Optional.empty();
+      Optional<TableMetadata> metadata =
+          object.isEmpty() || isMetadata(location)
+              ? findMetadata(location, object.isPresent())
+              : Optional.empty();
       if (metadata.isPresent()) {
         if (locations.size() > 1) {
-          throw StagewriteException.ofInvalidInput("Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own", name, location);
+          throw StagewriteException.ofInvalidInput(
+              "Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own",
+              name, location);
         }
-        return new IcebergSource(environment, name, location, metadata.get(), metadata.get().currentSnapshot());
+        return new IcebergSource(
+            environment, name, location, metadata.get(), metadata.get().currentSnapshot());
       }
       files.addAll(object.map(List::of).orElseGet(() -> listFiles(name, location)));
     }
     checkDistinct(name, files);
     files.removeIf(file -> file.sizeBytes() == 0);
     if (files.isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Input '%s' has no columns: all files at %s are empty", name, locations);
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has no columns: all files at %s are empty", name, locations);
     }
     return new ParquetSource(environment, engine, name, locations, files);
   }
@@ -84,7 +102,8 @@ public final class InputResolver {
     Set<Location> seenLocations = new HashSet<>();
     for (ObjectInfo file : files) {
       if (!seenLocations.add(file.location())) {
-        throw StagewriteException.ofInvalidInput("Input '%s' includes %s twice, which would double its rows", name, file.location());
+        throw StagewriteException.ofInvalidInput(
+            "Input '%s' includes %s twice, which would double its rows", name, file.location());
       }
     }
   }
@@ -98,21 +117,33 @@ public final class InputResolver {
       return Optional.of(readMetadata(location));
     }
     Table table = Table.at(environment, location);
-    return environment.store().getObject(table.getLayout().getPointer()).map(pointer -> {
-      String hint = new String(pointer.content(), UTF_8);
-      return TableHead.parseNumber(hint).isPresent() ? table.loadHead().metadata() : readMetadata(resolveHint(table.getLayout(), hint.strip()));
-    });
+    return environment
+        .store()
+        .getObject(table.getLayout().getPointer())
+        .map(
+            pointer -> {
+              String hint = new String(pointer.content(), UTF_8);
+              return TableHead.parseNumber(hint).isPresent()
+                  ? table.loadHead().metadata()
+                  : readMetadata(resolveHint(table.getLayout(), hint.strip()));
+            });
   }
 
   /** Finds the metadata file of another writer's version hint. */
   private Location resolveHint(TableLayout layout, String hint) {
     if (!hint.matches("[0-9]{1,9}")) {
-      return hint.endsWith(".metadata.json") ? layout.getMetadataPrefix().resolve(hint) : layout.getMetadataFile(hint);
+      return hint.endsWith(".metadata.json")
+          ? layout.getMetadataPrefix().resolve(hint)
+          : layout.getMetadataFile(hint);
     }
     // A Hadoop table commits by creating the next metadata file, and updates its hint afterwards.
     Location newest = layout.getMetadataFile("v" + hint);
     for (int number = Integer.parseInt(hint); ; number++) {
-      Optional<Location> file = Stream.of("v" + number, "v" + number + ".gz").map(layout::getMetadataFile).filter(candidate -> environment.store().headObject(candidate).isPresent()).findFirst();
+      Optional<Location> file =
+          Stream.of("v" + number, "v" + number + ".gz")
+              .map(layout::getMetadataFile)
+              .filter(candidate -> environment.store().headObject(candidate).isPresent())
+              .findFirst();
       if (file.isEmpty()) {
         return newest;
       }
@@ -122,11 +153,13 @@ public final class InputResolver {
 
   private TableMetadata readMetadata(Location location) {
     byte[] content = environment.store().readObject(location);
-    if (TableMetadataParser.Codec.fromFileName(location.getName()) == TableMetadataParser.Codec.GZIP) {
+    if (TableMetadataParser.Codec.fromFileName(location.getName())
+        == TableMetadataParser.Codec.GZIP) {
       try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
         content = input.readAllBytes();
       } catch (IOException e) {
-        throw StagewriteException.ofInvalidInput("Metadata file %s is corrupt: %s", location, e.getMessage());
+        throw StagewriteException.ofInvalidInput(
+            "Metadata file %s is corrupt: %s", location, e.getMessage());
       }
     }
     return Table.parseMetadata(location, content);
@@ -135,20 +168,26 @@ public final class InputResolver {
   private List<ObjectInfo> listFiles(String name, Location prefix) {
     ObjectStore store = environment.store();
     // A listing before the staleness bound has passed could silently omit input.
-    environment.sleeper().sleep(store.getListingStaleness(prefix).minusNanos(System.nanoTime() - startNanos));
+    environment
+        .sleeper()
+        .sleep(store.getListingStaleness(prefix).minusNanos(System.nanoTime() - startNanos));
     List<ObjectInfo> files = new ArrayList<>();
-    store.forEachPage(prefix, ObjectStore.Depth.DESCENDANTS, page -> {
-      for (ObjectInfo object : page.objects()) {
-        String path = prefix.relativize(object.location()).orElse("");
-        if (TABLE_MARKER_PATTERN.matcher(path).find()) {
-          throw StagewriteException.ofInvalidInput(
-              "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version", name, prefix, path);
-        }
-        if (!HIDDEN_PATTERN.matcher(path).find()) {
-          files.add(object);
-        }
-      }
-    });
+    store.forEachPage(
+        prefix,
+        ObjectStore.Depth.DESCENDANTS,
+        page -> {
+          for (ObjectInfo object : page.objects()) {
+            String path = prefix.relativize(object.location()).orElse("");
+            if (TABLE_MARKER_PATTERN.matcher(path).find()) {
+              throw StagewriteException.ofInvalidInput(
+                  "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version",
+                  name, prefix, path);
+            }
+            if (!HIDDEN_PATTERN.matcher(path).find()) {
+              files.add(object);
+            }
+          }
+        });
     if (files.isEmpty()) {
       throw StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, prefix);
     }

@@ -1,8 +1,9 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
-import dev.stagewrite.core.storage.Location;
+
 /** An input whose snapshot or file list is fixed and whose schema is known, before pruning. */
 public interface InputSource {
   /** Returns the columns that the SQL sees. */
@@ -11,10 +12,15 @@ public interface InputSource {
   /** Returns the size of all files. */
   long sumSizeBytes();
 
-  /** Returns the columns that have one value in each file, which {@link InputFile#partitionValues} holds. */
+  /**
+   * Returns the columns that have one value in each file, which {@link InputFile#partitionValues}
+   * holds.
+   */
   List<String> getPartitionColumns();
 
-  /** Returns whether this input is a version of the table at {@code table}, or some of its files. */
+  /**
+   * Returns whether this input is a version of the table at {@code table}, or some of its files.
+   */
   boolean isTable(Location table);
 
   /** Returns the input without the files in which no row can satisfy all of {@code filters}. */

@@ -3,9 +3,10 @@ package dev.stagewrite.query.input;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
+
 /** Divides the files of an input into batches. Every row group belongs to exactly one batch. */
 public final class InputSplitter {
   /** A file costs at least one request, so a batch of tiny files is limited by their count too. */
@@ -14,8 +15,8 @@ public final class InputSplitter {
   private InputSplitter() {}
 
   /**
-   * Splits large files at row groups and combines small ones, in order. A {@code batchSizeBytes} of 0
-   * gives one batch for each file. No files give one empty batch.
+   * Splits large files at row groups and combines small ones, in order. A {@code batchSizeBytes} of
+   * 0 gives one batch for each file. No files give one empty batch.
    */
   public static List<List<InputFile>> splitFiles(List<InputFile> files, long batchSizeBytes) {
     List<List<InputFile>> batches = new ArrayList<>();
@@ -23,7 +24,9 @@ public final class InputSplitter {
     long sizeBytes = 0;
     for (InputFile file : files) {
       for (InputFile part : batchSizeBytes == 0 ? List.of(file) : splitFile(file, batchSizeBytes)) {
-        if (!batch.isEmpty() && (sizeBytes + part.getReadSizeBytes() > batchSizeBytes || batch.size() == MAXIMUM_BATCH_FILE_COUNT)) {
+        if (!batch.isEmpty()
+            && (sizeBytes + part.getReadSizeBytes() > batchSizeBytes
+                || batch.size() == MAXIMUM_BATCH_FILE_COUNT)) {
           batches.add(batch);
           batch = new ArrayList<>(1);
           sizeBytes = 0;
@@ -36,19 +39,29 @@ public final class InputSplitter {
     return batches;
   }
 
-  /** Returns one batch for each value of one of {@link InputSource#getPartitionColumns}. No files give one empty batch. */
+  /**
+   * Returns one batch for each value of one of {@link InputSource#getPartitionColumns}. No files
+   * give one empty batch.
+   */
   public static List<List<InputFile>> groupByPartition(List<InputFile> files, String column) {
     Map<Optional<String>, List<InputFile>> groups = new LinkedHashMap<>();
     for (InputFile file : files) {
       if (!file.partitionValues().containsKey(column)) {
-        throw new IllegalArgumentException(file.location() + " has no partition value for column '" + column + "'");
+        throw new IllegalArgumentException(
+            file.location() + " has no partition value for column '" + column + "'");
       }
-      groups.computeIfAbsent(Optional.ofNullable(file.partitionValues().get(column)), value -> new ArrayList<>()).add(file);
+      groups
+          .computeIfAbsent(
+              Optional.ofNullable(file.partitionValues().get(column)), value -> new ArrayList<>())
+          .add(file);
     }
     return groups.isEmpty() ? List.of(List.of()) : List.copyOf(groups.values());
   }
 
-  /** Cuts a file into adjoining byte ranges, so that wrong offsets could cost balance but never a row. */
+  /**
+   * Cuts a file into adjoining byte ranges, so that wrong offsets could cost balance but never a
+   * row.
+   */
   private static List<InputFile> splitFile(InputFile file, long batchSizeBytes) {
     long partCount = Math.round((double) file.sizeBytes() / batchSizeBytes);
     if (partCount < 2 || file.byteRange() != null || file.rowGroupOffsets().size() == 1) {
@@ -57,7 +70,10 @@ public final class InputSplitter {
     List<Long> offsets = file.rowGroupOffsets();
     if (offsets.isEmpty()) {
       long stepBytes = Math.max(file.sizeBytes() / partCount, 1 << 20);
-      offsets = LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + stepBytes).boxed().toList();
+      offsets =
+          LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + stepBytes)
+              .boxed()
+              .toList();
     }
     long partBytes = file.sizeBytes() / partCount;
     List<InputFile> parts = new ArrayList<>();

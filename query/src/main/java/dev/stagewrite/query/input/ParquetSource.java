@@ -1,33 +1,33 @@
 package dev.stagewrite.query.input;
 
-import dev.stagewrite.core.storage.ObjectInfo;
-import java.util.Collections;
-import dev.stagewrite.query.engine.Column;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.IdentityHashMap;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.nio.file.Path;
-import java.util.Set;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.core.StagewriteException;
-import java.util.TreeMap;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
 final class ParquetSource implements InputSource {
@@ -40,13 +40,22 @@ final class ParquetSource implements InputSource {
   /** One distinct schema, with the index of each column by folded name. */
   private record FileSchema(List<SchemaElement> elements, Map<String, Integer> fieldIndexes) {}
 
-  private record DescribedFile(InputFile file, FileSchema schema, FileBounds bounds, long rowCount) {}
+  private record DescribedFile(
+      InputFile file, FileSchema schema, FileBounds bounds, long rowCount) {}
 
-  ParquetSource(Environment environment, Engine engine, String name, List<Location> locations, List<ObjectInfo> objects) {
+  ParquetSource(
+      Environment environment,
+      Engine engine,
+      String name,
+      List<Location> locations,
+      List<ObjectInfo> objects) {
     this.name = name;
     this.locations = locations;
     ConcurrentMap<List<SchemaElement>, FileSchema> schemas = new ConcurrentHashMap<>();
-    files = environment.parallelism().map(objects, file -> describeFile(environment.store(), file, schemas));
+    files =
+        environment
+            .parallelism()
+            .map(objects, file -> describeFile(environment.store(), file, schemas));
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
     Map<String, Location> origins = new HashMap<>();
     for (DescribedFile file : files) {
@@ -58,20 +67,37 @@ final class ParquetSource implements InputSource {
     files.replaceAll(this::addPathValues);
   }
 
-  private static DescribedFile describeFile(ObjectStore store, ObjectInfo file, ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
-    ParquetFooter footer = ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes());
+  private static DescribedFile describeFile(
+      ObjectStore store, ObjectInfo file, ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
+    ParquetFooter footer =
+        ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes());
     FileMetaData metadata = footer.getMetadata();
-    FileSchema schema = schemas.computeIfAbsent(metadata.getSchema(), elements -> {
-      Map<String, Integer> indexes = new HashMap<>();
-      for (ParquetField field : footer.getFields()) {
-        if (indexes.put(SqlTypes.foldName(field.getRoot().getName()), indexes.size()) != null) {
-          throw StagewriteException.ofInvalidInput("%s has two columns named '%s', ignoring case", file.location(), field.getRoot().getName());
-        }
-      }
-      return new FileSchema(elements, indexes);
-    });
-    List<Long> offsets = metadata.getRow_groups().stream().filter(rowGroup -> rowGroup.getNum_rows() > 0).map(ParquetFooter::getOffset).toList();
-    return new DescribedFile(new InputFile(file.location(), file.sizeBytes(), file.etag(), Map.of(), null, null, offsets, null), schema, new FileBounds(footer), metadata.getNum_rows());
+    FileSchema schema =
+        schemas.computeIfAbsent(
+            metadata.getSchema(),
+            elements -> {
+              Map<String, Integer> indexes = new HashMap<>();
+              for (ParquetField field : footer.getFields()) {
+                if (indexes.put(SqlTypes.foldName(field.getRoot().getName()), indexes.size())
+                    != null) {
+                  throw StagewriteException.ofInvalidInput(
+                      "%s has two columns named '%s', ignoring case",
+                      file.location(), field.getRoot().getName());
+                }
+              }
+              return new FileSchema(elements, indexes);
+            });
+    List<Long> offsets =
+        metadata.getRow_groups().stream()
+            .filter(rowGroup -> rowGroup.getNum_rows() > 0)
+            .map(ParquetFooter::getOffset)
+            .toList();
+    return new DescribedFile(
+        new InputFile(
+            file.location(), file.sizeBytes(), file.etag(), Map.of(), null, null, offsets, null),
+        schema,
+        new FileBounds(footer),
+        metadata.getNum_rows());
   }
 
   private static List<Column> describeSchema(Engine engine, DescribedFile file) {
@@ -85,7 +111,8 @@ final class ParquetSource implements InputSource {
       throw new UncheckedIOException(e);
     }
     try {
-      return engine.describeQuery("FROM read_parquet(" + Sql.quoteLiteral(path) + ", hive_partitioning = false)");
+      return engine.describeQuery(
+          "FROM read_parquet(" + Sql.quoteLiteral(path) + ", hive_partitioning = false)");
     } catch (StagewriteException e) {
       throw ParquetFooter.createCorruptException(file.file().location(), e);
     } finally {
@@ -93,12 +120,23 @@ final class ParquetSource implements InputSource {
     }
   }
 
-  private void mergeColumns(List<Column> fileColumns, Location location, Map<String, Location> origins) {
+  private void mergeColumns(
+      List<Column> fileColumns, Location location, Map<String, Location> origins) {
     for (Column column : fileColumns) {
       String key = SqlTypes.foldName(column.name());
       Column known = columns.getOrDefault(key, column);
-      String type = SqlTypes.mergeTypes(known.type(), column.type()).orElseThrow(() -> StagewriteException.ofInvalidInput(
-          "Column '%s' of input '%s' has type %s in %s and type %s in %s, and no type holds both without loss", column.name(), name, known.type(), origins.get(key), column.type(), location));
+      String type =
+          SqlTypes.mergeTypes(known.type(), column.type())
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "Column '%s' of input '%s' has type %s in %s and type %s in %s, and no type holds both without loss",
+                          column.name(),
+                          name,
+                          known.type(),
+                          origins.get(key),
+                          column.type(),
+                          location));
       Column merged = new Column(known.name(), type);
       if (!merged.equals(columns.put(key, merged))) {
         origins.put(key, location);
@@ -106,18 +144,38 @@ final class ParquetSource implements InputSource {
     }
   }
 
-  /** Adds the values of Hive-style directories as text, for the columns that the file does not store. */
+  /**
+   * Adds the values of Hive-style directories as text, for the columns that the file does not
+   * store.
+   */
   private DescribedFile addPathValues(DescribedFile described) {
     InputFile file = described.file();
     Map<String, @Nullable String> values = new TreeMap<>();
-    HivePath.parseValues(file.location()).forEach((key, value) -> {
-      String foldedKey = SqlTypes.foldName(key);
-      if (!described.schema().fieldIndexes().containsKey(foldedKey)) {
-        values.put(columns.computeIfAbsent(foldedKey, unused -> new Column(key, "VARCHAR")).name(), value);
-      }
-    });
-    return values.isEmpty() ? described : new DescribedFile(
-        new InputFile(file.location(), file.sizeBytes(), file.etag(), values, null, null, file.rowGroupOffsets(), null), described.schema(), described.bounds(), described.rowCount());
+    HivePath.parseValues(file.location())
+        .forEach(
+            (key, value) -> {
+              String foldedKey = SqlTypes.foldName(key);
+              if (!described.schema().fieldIndexes().containsKey(foldedKey)) {
+                values.put(
+                    columns.computeIfAbsent(foldedKey, unused -> new Column(key, "VARCHAR")).name(),
+                    value);
+              }
+            });
+    return values.isEmpty()
+        ? described
+        : new DescribedFile(
+            new InputFile(
+                file.location(),
+                file.sizeBytes(),
+                file.etag(),
+                values,
+                null,
+                null,
+                file.rowGroupOffsets(),
+                null),
+            described.schema(),
+            described.bounds(),
+            described.rowCount());
   }
 
   @Override
@@ -132,8 +190,14 @@ final class ParquetSource implements InputSource {
 
   @Override
   public List<String> getPartitionColumns() {
-    return columns.values().stream().map(Column::name)
-        .filter(column -> !storedNames.contains(SqlTypes.foldName(column)) && files.stream().allMatch(file -> file.file().partitionValues().containsKey(column))).toList();
+    return columns.values().stream()
+        .map(Column::name)
+        .filter(
+            column ->
+                !storedNames.contains(SqlTypes.foldName(column))
+                    && files.stream()
+                        .allMatch(file -> file.file().partitionValues().containsKey(column)))
+        .toList();
   }
 
   @Override
@@ -144,13 +208,26 @@ final class ParquetSource implements InputSource {
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
     List<RangeFilter> rangeFilters = RangeFilter.parseFilters(filters, getColumns());
-    return new PinnedInput(name, getColumns(), files.stream()
-        .filter(file -> file.rowCount() > 0 && rangeFilters.stream().allMatch(filter -> filter.mayMatch(getRange(file, filter.column().name()))))
-        .map(DescribedFile::file).toList(), filters, null);
+    return new PinnedInput(
+        name,
+        getColumns(),
+        files.stream()
+            .filter(
+                file ->
+                    file.rowCount() > 0
+                        && rangeFilters.stream()
+                            .allMatch(
+                                filter -> filter.mayMatch(getRange(file, filter.column().name()))))
+            .map(DescribedFile::file)
+            .toList(),
+        filters,
+        null);
   }
 
   private static ValueRange getRange(DescribedFile file, String column) {
     Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column));
-    return index != null ? file.bounds().getRange(index) : ValueRange.ofText(file.file().partitionValues().get(column));
+    return index != null
+        ? file.bounds().getRange(index)
+        : ValueRange.ofText(file.file().partitionValues().get(column));
   }
 }

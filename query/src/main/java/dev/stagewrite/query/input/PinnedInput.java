@@ -1,12 +1,13 @@
 package dev.stagewrite.query.input;
 
-import java.util.stream.Collectors;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.Schema;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One input of a query, fixed at submit.
  *
@@ -15,7 +16,12 @@ import java.util.Set;
  * @param filters a conjunction by which row groups are skipped
  * @param fieldMapping matches the files' columns by Iceberg field id; null matches them by name
  */
-public record PinnedInput(String name, List<Column> columns, List<InputFile> files, List<InputFilter> filters, @Nullable FieldMapping fieldMapping) {
+public record PinnedInput(
+    String name,
+    List<Column> columns,
+    List<InputFile> files,
+    List<InputFilter> filters,
+    @Nullable FieldMapping fieldMapping) {
   /** Returns an unfiltered input whose columns are matched by name. */
   public static PinnedInput ofParquet(String name, List<Column> columns, List<InputFile> files) {
     return new PinnedInput(name, columns, files, List.of(), null);
@@ -23,7 +29,8 @@ public record PinnedInput(String name, List<Column> columns, List<InputFile> fil
 
   /** Returns an unfiltered input of data files that were written for an Iceberg schema. */
   public static PinnedInput ofIceberg(String name, Schema schema, List<InputFile> files) {
-    return new PinnedInput(name, IcebergTypes.toColumns(schema), files, List.of(), FieldMapping.of(schema, Map.of()));
+    return new PinnedInput(
+        name, IcebergTypes.toColumns(schema), files, List.of(), FieldMapping.of(schema, Map.of()));
   }
 
   /** Returns the number of bytes that the files cover. */

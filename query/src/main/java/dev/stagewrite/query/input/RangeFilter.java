@@ -1,21 +1,22 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.InputFilter.Operator;
+import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.Set;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.ZoneOffset;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
-import dev.stagewrite.query.input.InputFilter.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link InputFilter} that can be decided from bounds.
@@ -23,12 +24,22 @@ import dev.stagewrite.query.input.InputFilter.Operator;
  * @param values in the form of the bounds of {@link ValueRange}
  */
 record RangeFilter(Column column, Operator operator, List<Object> values) {
-  private static final Set<String> INTEGER_TYPES = Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT");
-  private static final Pattern NUMBER_PATTERN = Pattern.compile("-?[0-9]+(\\.[0-9]+)?(e[+-]?[0-9]{1,3})?");
+  private static final Set<String> INTEGER_TYPES =
+      Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT");
+  private static final Pattern NUMBER_PATTERN =
+      Pattern.compile("-?[0-9]+(\\.[0-9]+)?(e[+-]?[0-9]{1,3})?");
 
-  /** Returns the filters that can be used. Leaving out one term of a conjunction only prunes less. */
+  /**
+   * Returns the filters that can be used. Leaving out one term of a conjunction only prunes less.
+   */
   static List<RangeFilter> parseFilters(List<InputFilter> filters, List<Column> columns) {
-    return filters.stream().flatMap(filter -> columns.stream().filter(column -> column.name().equals(filter.column())).flatMap(column -> parseFilter(filter, column).stream())).toList();
+    return filters.stream()
+        .flatMap(
+            filter ->
+                columns.stream()
+                    .filter(column -> column.name().equals(filter.column()))
+                    .flatMap(column -> parseFilter(filter, column).stream()))
+        .toList();
   }
 
   private static Optional<RangeFilter> parseFilter(InputFilter filter, Column column) {
@@ -45,11 +56,12 @@ record RangeFilter(Column column, Operator operator, List<Object> values) {
       }
       values.add(value);
     }
-    boolean isComplete = switch (operator) {
-      case IS_NULL, IS_NOT_NULL -> true;
-      case IN -> !values.isEmpty();
-      default -> values.size() == 1;
-    };
+    boolean isComplete =
+        switch (operator) {
+          case IS_NULL, IS_NOT_NULL -> true;
+          case IN -> !values.isEmpty();
+          default -> values.size() == 1;
+        };
     return isComplete ? Optional.of(new RangeFilter(column, operator, values)) : Optional.empty();
   }
 
@@ -66,9 +78,12 @@ record RangeFilter(Column column, Operator operator, List<Object> values) {
         case "VARCHAR" -> text.getBytes(UTF_8);
         case "FLOAT" -> ValueRange.toFiniteNumber(Float.parseFloat(text));
         case "DOUBLE" -> ValueRange.toFiniteNumber(Double.parseDouble(text));
-        case "DATE" -> BigDecimal.valueOf(LocalDate.parse(text).toEpochDay() * ValueRange.SECONDS_PER_DAY);
-        case "TIMESTAMP" -> toSeconds(LocalDateTime.parse(text.replace(' ', 'T')).toInstant(ZoneOffset.UTC));
-        case SqlTypes.TIMESTAMPTZ -> toSeconds(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
+        case "DATE" ->
+            BigDecimal.valueOf(LocalDate.parse(text).toEpochDay() * ValueRange.SECONDS_PER_DAY);
+        case "TIMESTAMP" ->
+            toSeconds(LocalDateTime.parse(text.replace(' ', 'T')).toInstant(ZoneOffset.UTC));
+        case SqlTypes.TIMESTAMPTZ ->
+            toSeconds(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
         default -> null;
       };
     } catch (NumberFormatException | DateTimeParseException e) {
@@ -77,7 +92,8 @@ record RangeFilter(Column column, Operator operator, List<Object> values) {
   }
 
   private static BigDecimal toSeconds(Instant instant) {
-    return BigDecimal.valueOf(instant.getEpochSecond()).add(BigDecimal.valueOf(instant.getNano(), 9));
+    return BigDecimal.valueOf(instant.getEpochSecond())
+        .add(BigDecimal.valueOf(instant.getNano(), 9));
   }
 
   /** Returns false only if no value in {@code range} satisfies the filter. */
@@ -85,17 +101,25 @@ record RangeFilter(Column column, Operator operator, List<Object> values) {
     if (operator == Operator.IS_NULL) {
       return range.mayHaveNull();
     }
-    return range.mayHaveValue() && switch (operator) {
-      case LT -> compareBound(range.lower(), values.get(0), -1) < 0;
-      case LE -> compareBound(range.lower(), values.get(0), -1) <= 0;
-      case GT -> compareBound(range.upper(), values.get(0), 1) > 0;
-      case GE -> compareBound(range.upper(), values.get(0), 1) >= 0;
-      case EQ, IN -> values.stream().anyMatch(value -> compareBound(range.lower(), value, -1) <= 0 && compareBound(range.upper(), value, 1) >= 0);
-      case IS_NULL, IS_NOT_NULL -> true;
-    };
+    return range.mayHaveValue()
+        && switch (operator) {
+          case LT -> compareBound(range.lower(), values.get(0), -1) < 0;
+          case LE -> compareBound(range.lower(), values.get(0), -1) <= 0;
+          case GT -> compareBound(range.upper(), values.get(0), 1) > 0;
+          case GE -> compareBound(range.upper(), values.get(0), 1) >= 0;
+          case EQ, IN ->
+              values.stream()
+                  .anyMatch(
+                      value ->
+                          compareBound(range.lower(), value, -1) <= 0
+                              && compareBound(range.upper(), value, 1) >= 0);
+          case IS_NULL, IS_NOT_NULL -> true;
+        };
   }
 
   private static int compareBound(@Nullable Object bound, Object value, int unknownResult) {
-    return bound == null || (bound instanceof BigDecimal) != (value instanceof BigDecimal) ? unknownResult : ValueRange.compareBounds(bound, value);
+    return bound == null || (bound instanceof BigDecimal) != (value instanceof BigDecimal)
+        ? unknownResult
+        : ValueRange.compareBounds(bound, value);
   }
 }

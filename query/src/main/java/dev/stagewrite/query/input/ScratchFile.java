@@ -1,32 +1,35 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
 import dev.stagewrite.query.engine.EngineSettings;
-import java.util.concurrent.Executor;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.stagewrite.query.engine.ScratchSpace;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A local file for fetched input. It lies in memory while the process's budget allows, and on disk
- * otherwise. A closed memory file is kept for a few seconds and overwritten by the next fetch, which
- * saves allocating and zeroing its pages (journal/input-fetch.md).
+ * otherwise. A closed memory file is kept for a few seconds and overwritten by the next fetch,
+ * which saves allocating and zeroing its pages (journal/input-fetch.md).
  */
 final class ScratchFile implements AutoCloseable {
   private static final long MEMORY_BUDGET_BYTES = EngineSettings.getMachineMemoryBytes() / 8;
   private static final long SMALL_FILE_BYTES = 1 << 20;
   private static final Optional<Path> MEMORY_ROOT = ScratchSpace.findMemoryRoot();
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Executor EXPIRY_EXECUTOR = CompletableFuture.delayedExecutor(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run);
+  private static final Executor EXPIRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run);
+
   /** The reusable files, the most recently closed first. Its monitor guards all mutable state. */
   private static final Deque<ScratchFile> IDLE_FILES = new ArrayDeque<>();
+
   private static long memoryBytes;
   private static boolean isExpiryScheduled;
 
@@ -47,18 +50,28 @@ final class ScratchFile implements AutoCloseable {
     }
   }
 
-  /** Returns a memory file that may hold {@code sizeBytes} and may have old content, if there is room. */
+  /**
+   * Returns a memory file that may hold {@code sizeBytes} and may have old content, if there is
+   * room.
+   */
   static Optional<ScratchFile> allocateInMemory(long sizeBytes) throws IOException {
     if (MEMORY_ROOT.isEmpty()) {
       return Optional.empty();
     }
     synchronized (IDLE_FILES) {
-      ScratchFile file = IDLE_FILES.stream()
-          .filter(idle -> idle.sizeBytes <= 2 * sizeBytes + SMALL_FILE_BYTES && sizeBytes <= 2 * idle.sizeBytes + SMALL_FILE_BYTES)
-          .findFirst().orElse(null);
+      ScratchFile file =
+          IDLE_FILES.stream()
+              .filter(
+                  idle ->
+                      idle.sizeBytes <= 2 * sizeBytes + SMALL_FILE_BYTES
+                          && sizeBytes <= 2 * idle.sizeBytes + SMALL_FILE_BYTES)
+              .findFirst()
+              .orElse(null);
       long growthBytes = Math.max(0, sizeBytes - (file == null ? 0 : file.sizeBytes));
       // Half of the free space is left to other processes.
-      if (growthBytes > 0 && (memoryBytes + growthBytes > MEMORY_BUDGET_BYTES || growthBytes > MEMORY_ROOT.get().toFile().getUsableSpace() / 2)) {
+      if (growthBytes > 0
+          && (memoryBytes + growthBytes > MEMORY_BUDGET_BYTES
+              || growthBytes > MEMORY_ROOT.get().toFile().getUsableSpace() / 2)) {
         return Optional.empty();
       }
       if (file == null) {
@@ -117,7 +130,8 @@ final class ScratchFile implements AutoCloseable {
 
   private static void deleteExpiredFiles() {
     synchronized (IDLE_FILES) {
-      while (!IDLE_FILES.isEmpty() && System.nanoTime() - IDLE_FILES.getLast().closeNanos > IDLE_TIMEOUT.toNanos()) {
+      while (!IDLE_FILES.isEmpty()
+          && System.nanoTime() - IDLE_FILES.getLast().closeNanos > IDLE_TIMEOUT.toNanos()) {
         IDLE_FILES.removeLast().deleteFile();
       }
       isExpiryScheduled = !IDLE_FILES.isEmpty();

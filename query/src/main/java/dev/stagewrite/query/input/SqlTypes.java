@@ -1,44 +1,79 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import dev.stagewrite.query.engine.Column;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.stagewrite.query.engine.Sql;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Finds the DuckDB type that holds every value of two other types without loss. */
 final class SqlTypes {
   static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
   private static final String NULL_TYPE = "\"NULL\"";
   private static final int MAXIMUM_PRECISION = 38;
   private static final Pattern DECIMAL_PATTERN = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
-  private static final Pattern FIELD_PATTERN = Pattern.compile("(?:\"((?:[^\"]|\"\")*+)\"|(\\S+)) (.*)", Pattern.DOTALL);
-  private static final Map<String, Integer> INTEGER_DIGITS = Map.of("TINYINT", 3, "UTINYINT", 3, "SMALLINT", 5, "USMALLINT", 5, "INTEGER", 10, "UINTEGER", 10, "BIGINT", 19, "UBIGINT", 20);
+  private static final Pattern FIELD_PATTERN =
+      Pattern.compile("(?:\"((?:[^\"]|\"\")*+)\"|(\\S+)) (.*)", Pattern.DOTALL);
+  private static final Map<String, Integer> INTEGER_DIGITS =
+      Map.of(
+          "TINYINT",
+          3,
+          "UTINYINT",
+          3,
+          "SMALLINT",
+          5,
+          "USMALLINT",
+          5,
+          "INTEGER",
+          10,
+          "UINTEGER",
+          10,
+          "BIGINT",
+          19,
+          "UBIGINT",
+          20);
+
   /** Each type with the types that hold all of its values, narrowest first. */
-  private static final Map<String, List<String>> WIDER_TYPES = Map.ofEntries(
-      Map.entry("TINYINT", List.of("SMALLINT", "INTEGER", "BIGINT", "FLOAT", "DOUBLE")),
-      Map.entry("UTINYINT", List.of("USMALLINT", "SMALLINT", "UINTEGER", "INTEGER", "UBIGINT", "BIGINT", "FLOAT", "DOUBLE")),
-      Map.entry("SMALLINT", List.of("INTEGER", "BIGINT", "FLOAT", "DOUBLE")),
-      Map.entry("USMALLINT", List.of("UINTEGER", "INTEGER", "UBIGINT", "BIGINT", "FLOAT", "DOUBLE")),
-      Map.entry("INTEGER", List.of("BIGINT", "DOUBLE")),
-      Map.entry("UINTEGER", List.of("UBIGINT", "BIGINT", "DOUBLE")),
-      Map.entry("FLOAT", List.of("DOUBLE")),
-      Map.entry("JSON", List.of("VARCHAR")),
-      Map.entry("DATE", List.of("TIMESTAMP", "TIMESTAMP_NS")),
-      Map.entry("TIMESTAMP_MS", List.of("TIMESTAMP", "TIMESTAMP_NS")),
-      Map.entry("TIMESTAMP", List.of("TIMESTAMP_NS")));
+  private static final Map<String, List<String>> WIDER_TYPES =
+      Map.ofEntries(
+          Map.entry("TINYINT", List.of("SMALLINT", "INTEGER", "BIGINT", "FLOAT", "DOUBLE")),
+          Map.entry(
+              "UTINYINT",
+              List.of(
+                  "USMALLINT",
+                  "SMALLINT",
+                  "UINTEGER",
+                  "INTEGER",
+                  "UBIGINT",
+                  "BIGINT",
+                  "FLOAT",
+                  "DOUBLE")),
+          Map.entry("SMALLINT", List.of("INTEGER", "BIGINT", "FLOAT", "DOUBLE")),
+          Map.entry(
+              "USMALLINT", List.of("UINTEGER", "INTEGER", "UBIGINT", "BIGINT", "FLOAT", "DOUBLE")),
+          Map.entry("INTEGER", List.of("BIGINT", "DOUBLE")),
+          Map.entry("UINTEGER", List.of("UBIGINT", "BIGINT", "DOUBLE")),
+          Map.entry("FLOAT", List.of("DOUBLE")),
+          Map.entry("JSON", List.of("VARCHAR")),
+          Map.entry("DATE", List.of("TIMESTAMP", "TIMESTAMP_NS")),
+          Map.entry("TIMESTAMP_MS", List.of("TIMESTAMP", "TIMESTAMP_NS")),
+          Map.entry("TIMESTAMP", List.of("TIMESTAMP_NS")));
 
   private record Digits(int integerCount, int scale) {}
 
   private SqlTypes() {}
 
-  /** Returns a name in the form in which DuckDB compares identifiers: without the case of ASCII letters. */
+  /**
+   * Returns a name in the form in which DuckDB compares identifiers: without the case of ASCII
+   * letters.
+   */
   static String foldName(String name) {
     char[] characters = name.toCharArray();
     for (int index = 0; index < characters.length; index++) {
@@ -50,10 +85,15 @@ final class SqlTypes {
   }
 
   static String formatStruct(Collection<Column> fields) {
-    return fields.stream().map(field -> Sql.quoteIdentifier(field.name()) + " " + field.type()).collect(Collectors.joining(", ", "STRUCT(", ")"));
+    return fields.stream()
+        .map(field -> Sql.quoteIdentifier(field.name()) + " " + field.type())
+        .collect(Collectors.joining(", ", "STRUCT(", ")"));
   }
 
-  /** Returns the narrowest common type, or empty if there is none. Struct fields are matched by name. */
+  /**
+   * Returns the narrowest common type, or empty if there is none. Struct fields are matched by
+   * name.
+   */
   static Optional<String> mergeTypes(String left, String right) {
     if (left.equals(right) || right.equals(NULL_TYPE)) {
       return Optional.of(left);
@@ -63,29 +103,48 @@ final class SqlTypes {
     }
     if (left.endsWith("[]") || right.endsWith("[]")) {
       return left.endsWith("[]") && right.endsWith("[]")
-          ? mergeTypes(left.substring(0, left.length() - 2), right.substring(0, right.length() - 2)).map(element -> element + "[]") : Optional.empty();
+          ? mergeTypes(left.substring(0, left.length() - 2), right.substring(0, right.length() - 2))
+              .map(element -> element + "[]")
+          : Optional.empty();
     }
     if (left.startsWith("MAP(") && right.startsWith("MAP(")) {
       List<String> leftTypes = splitArguments(left);
       List<String> rightTypes = splitArguments(right);
-      return mergeTypes(leftTypes.get(0), rightTypes.get(0)).flatMap(key -> mergeTypes(leftTypes.get(1), rightTypes.get(1)).map(value -> "MAP(" + key + ", " + value + ")"));
+      return mergeTypes(leftTypes.get(0), rightTypes.get(0))
+          .flatMap(
+              key ->
+                  mergeTypes(leftTypes.get(1), rightTypes.get(1))
+                      .map(value -> "MAP(" + key + ", " + value + ")"));
     }
     if (left.startsWith("STRUCT(") && right.startsWith("STRUCT(")) {
       return mergeStructs(left, right);
     }
-    return listHoldingTypes(left).stream().filter(listHoldingTypes(right)::contains).findFirst().or(() -> mergeDecimals(left, right));
+    return listHoldingTypes(left).stream()
+        .filter(listHoldingTypes(right)::contains)
+        .findFirst()
+        .or(() -> mergeDecimals(left, right));
   }
 
   private static List<String> listHoldingTypes(String type) {
-    return Stream.concat(Stream.of(type), WIDER_TYPES.getOrDefault(type, List.of()).stream()).toList();
+    return Stream.concat(Stream.of(type), WIDER_TYPES.getOrDefault(type, List.of()).stream())
+        .toList();
   }
 
   private static Optional<String> mergeDecimals(String left, String right) {
-    return findDigits(left).flatMap(leftDigits -> findDigits(right).flatMap(rightDigits -> {
-      int scale = Math.max(leftDigits.scale(), rightDigits.scale());
-      int precision = Math.max(leftDigits.integerCount(), rightDigits.integerCount()) + scale;
-      return precision > MAXIMUM_PRECISION ? Optional.empty() : Optional.of("DECIMAL(" + precision + "," + scale + ")");
-    }));
+    return findDigits(left)
+        .flatMap(
+            leftDigits ->
+                findDigits(right)
+                    .flatMap(
+                        rightDigits -> {
+                          int scale = Math.max(leftDigits.scale(), rightDigits.scale());
+                          int precision =
+                              Math.max(leftDigits.integerCount(), rightDigits.integerCount())
+                                  + scale;
+                          return precision > MAXIMUM_PRECISION
+                              ? Optional.empty()
+                              : Optional.of("DECIMAL(" + precision + "," + scale + ")");
+                        }));
   }
 
   private static Optional<Digits> findDigits(String type) {
@@ -99,12 +158,14 @@ final class SqlTypes {
 
   private static Optional<String> mergeStructs(String left, String right) {
     Map<String, Column> fields = new LinkedHashMap<>();
-    for (String text : Stream.concat(splitArguments(left).stream(), splitArguments(right).stream()).toList()) {
+    for (String text :
+        Stream.concat(splitArguments(left).stream(), splitArguments(right).stream()).toList()) {
       Matcher matcher = FIELD_PATTERN.matcher(text);
       if (!matcher.matches()) {
         return Optional.empty();
       }
-      String name = matcher.group(1) != null ? matcher.group(1).replace("\"\"", "\"") : matcher.group(2);
+      String name =
+          matcher.group(1) != null ? matcher.group(1).replace("\"\"", "\"") : matcher.group(2);
       Column known = fields.getOrDefault(foldName(name), new Column(name, NULL_TYPE));
       Optional<String> type = mergeTypes(known.type(), matcher.group(3));
       if (type.isEmpty()) {

@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +56,7 @@ class EngineTest {
   }
 
   @Test
-  void reportsErrorInLateRowOfStreamedResult() {
+  void reportsConversionErrorAsInvalidInput() {
     try (Engine engine = new Engine(root, 1)) {
       assertThatThrownBy(
               () ->
@@ -79,18 +81,14 @@ class EngineTest {
   }
 
   @Test
-  void cancelFailsStreamedQueryAndLaterQueries() {
-    try (Engine engine = new Engine(root, 1)) {
+  void cancelFailsRunningQueryAndLaterQueries() throws SQLException {
+    try (Engine engine = new Engine(root, 1);
+        Statement statement = engine.getConnection().createStatement()) {
+      engine.cancel();
+      // The statement starts after the first interrupt, so only a repeated one can stop it.
       assertThatThrownBy(
-              () ->
-                  engine.query(
-                      "FROM range(3000000000) WHERE range < 2000000 OR hash(range) = 1",
-                      row -> {
-                        engine.cancel();
-                        return 0;
-                      }))
-          .extracting(StagewriteException::getCodeOf)
-          .isEqualTo(ErrorCode.FAILURE);
+              () -> statement.execute("SELECT max(hash(range)) FROM range(100000000000)"))
+          .hasMessageContaining("nterrupt");
       assertThatThrownBy(() -> engine.execute("SELECT 1")).hasMessageContaining("cancelled");
     }
   }

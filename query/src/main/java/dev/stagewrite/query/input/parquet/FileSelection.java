@@ -11,7 +11,11 @@ import org.apache.parquet.format.SchemaElement;
  * @param fields the columns to copy, under the names that they get in the copy
  * @param constants the columns to add; there is at least one field or constant
  */
-public record FileSelection(ParquetFooter footer, List<RowGroup> rowGroups, List<ParquetField> fields, List<ConstantColumn> constants) {
+public record FileSelection(
+    ParquetFooter footer,
+    List<RowGroup> rowGroups,
+    List<ParquetField> fields,
+    List<ConstantColumn> constants) {
   /** Returns the schema of the copy. */
   public List<SchemaElement> getSchema() {
     List<SchemaElement> schema = new ArrayList<>();

@@ -1,12 +1,12 @@
 package dev.stagewrite.query.input.parquet;
 
-import java.util.zip.CRC32;
+import dev.stagewrite.core.storage.Location;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.io.BufferedInputStream;
-import java.io.InputStream;
-import dev.stagewrite.core.storage.Location;
+import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
@@ -24,7 +24,9 @@ final class PageChecksums {
   void checkChunk(Location source, ColumnMetaData column) throws IOException {
     long position = ParquetFooter.getOffset(column);
     long remainingBytes = column.getTotal_compressed_size();
-    InputStream input = new BufferedInputStream(Channels.newInputStream(channel.position(position)), HEADER_BUFFER_BYTES);
+    InputStream input =
+        new BufferedInputStream(
+            Channels.newInputStream(channel.position(position)), HEADER_BUFFER_BYTES);
     byte[] buffer = new byte[0];
     try {
       while (remainingBytes > 0) {
@@ -36,13 +38,15 @@ final class PageChecksums {
         int length = header.getCompressed_page_size();
         remainingBytes -= counter.byteCount + length;
         if (remainingBytes < 0) {
-          throw new IOException("a page of column " + column.getPath_in_schema() + " extends past its chunk");
+          throw new IOException(
+              "a page of column " + column.getPath_in_schema() + " extends past its chunk");
         }
         buffer = buffer.length < length ? new byte[length] : buffer;
         CRC32 checksum = new CRC32();
         checksum.update(buffer, 0, input.readNBytes(buffer, 0, length));
         if ((int) checksum.getValue() != header.getCrc()) {
-          throw new IOException("a page of column " + column.getPath_in_schema() + " does not match its checksum");
+          throw new IOException(
+              "a page of column " + column.getPath_in_schema() + " does not match its checksum");
         }
       }
     } catch (IOException e) {

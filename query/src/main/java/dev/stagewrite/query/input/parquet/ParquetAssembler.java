@@ -1,28 +1,28 @@
 package dev.stagewrite.query.input.parquet;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.RangeSink;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Comparator;
 import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
-import org.jspecify.annotations.Nullable;
-import dev.stagewrite.core.Parallelism;
 import java.nio.file.Path;
-import dev.stagewrite.core.storage.RangeSink;
 import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Type;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one local Parquet file from selections that have the same schema. Its footer names only
@@ -31,6 +31,7 @@ import org.apache.parquet.format.Util;
 public final class ParquetAssembler {
   /** Reading across a smaller gap costs less than another request. */
   private static final long MAXIMUM_GAP_BYTES = 256 << 10;
+
   private static final long MAXIMUM_REQUEST_BYTES = 16 << 20;
 
   private final List<Transfer> transfers = new ArrayList<>();
@@ -41,7 +42,8 @@ public final class ParquetAssembler {
   private long nextOffset = ParquetFooter.MAGIC_BYTES;
 
   /** One request, and the position of its bytes in the copy. */
-  private record Transfer(ParquetFooter source, long sourceOffset, long length, long targetOffset) {}
+  private record Transfer(
+      ParquetFooter source, long sourceOffset, long length, long targetOffset) {}
 
   private record CopiedChunk(Location source, ColumnMetaData column) {}
 
@@ -56,17 +58,29 @@ public final class ParquetAssembler {
         for (ConstantColumn constant : selection.constants()) {
           columns.add(constant.writeChunk(rowGroup.getNum_rows(), constantChunks, constantsOffset));
         }
-        rowGroups.add(new RowGroup(columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
-            columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(), rowGroup.getNum_rows()));
+        rowGroups.add(
+            new RowGroup(
+                columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
+                columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(),
+                rowGroup.getNum_rows()));
       }
     }
-    footer = encodeFooter(new FileMetaData(1, selections.get(0).getSchema(), rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(), rowGroups));
+    footer =
+        encodeFooter(
+            new FileMetaData(
+                1,
+                selections.get(0).getSchema(),
+                rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(),
+                rowGroups));
   }
 
   /** Returns a file that has {@code schema} and no rows. */
   public static byte[] createEmptyFile(List<SchemaElement> schema) throws IOException {
     byte[] footer = encodeFooter(new FileMetaData(1, schema, 0, List.of()));
-    return ByteBuffer.allocate(ParquetFooter.MAGIC_BYTES + footer.length).put(encodeInteger(ParquetFooter.MAGIC)).put(footer).array();
+    return ByteBuffer.allocate(ParquetFooter.MAGIC_BYTES + footer.length)
+        .put(encodeInteger(ParquetFooter.MAGIC))
+        .put(footer)
+        .array();
   }
 
   private static byte[] encodeFooter(FileMetaData metadata) throws IOException {
@@ -99,11 +113,18 @@ public final class ParquetAssembler {
     for (ColumnMetaData column : columns) {
       long offset = ParquetFooter.getOffset(column);
       long end = offset + column.getTotal_compressed_size();
-      if (transfer == null || offset - transfer.sourceOffset() - transfer.length() > MAXIMUM_GAP_BYTES || end - transfer.sourceOffset() > MAXIMUM_REQUEST_BYTES) {
+      if (transfer == null
+          || offset - transfer.sourceOffset() - transfer.length() > MAXIMUM_GAP_BYTES
+          || end - transfer.sourceOffset() > MAXIMUM_REQUEST_BYTES) {
         transfer = new Transfer(selection.footer(), offset, end - offset, nextOffset);
         transfers.add(transfer);
       } else {
-        transfer = new Transfer(transfer.source(), transfer.sourceOffset(), Math.max(transfer.length(), end - transfer.sourceOffset()), transfer.targetOffset());
+        transfer =
+            new Transfer(
+                transfer.source(),
+                transfer.sourceOffset(),
+                Math.max(transfer.length(), end - transfer.sourceOffset()),
+                transfer.targetOffset());
         transfers.set(transfers.size() - 1, transfer);
       }
       nextOffset = transfer.targetOffset() + transfer.length();
@@ -124,7 +145,8 @@ public final class ParquetAssembler {
     column.unsetBloom_filter_offset();
     column.unsetBloom_filter_length();
     column.unsetEncoding_stats();
-    // Most writers leave NaN out of the bounds, and DuckDB, which orders NaN last, would skip its row group.
+    // Most writers leave NaN out of the bounds, and DuckDB, which orders NaN last, would skip its
+    // row group.
     if (column.getType() == Type.FLOAT || column.getType() == Type.DOUBLE) {
       column.unsetStatistics();
     }
@@ -135,15 +157,21 @@ public final class ParquetAssembler {
     return constantsOffset + constantChunks.size() + footer.length;
   }
 
-  /** Fetches the chunks into {@code path}. A larger file keeps its size: the footer goes to its end. */
+  /**
+   * Fetches the chunks into {@code path}. A larger file keeps its size: the footer goes to its end.
+   */
   public void writeFile(Path path, Parallelism parallelism) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       RangeSink sink = RangeSink.of(channel);
       sink.write(Math.max(channel.size(), getSizeBytes()) - footer.length, ByteBuffer.wrap(footer));
       sink.write(0, ByteBuffer.wrap(encodeInteger(ParquetFooter.MAGIC)));
       sink.write(constantsOffset, ByteBuffer.wrap(constantChunks.toByteArray()));
-      boolean isCached = transfers.stream().allMatch(transfer -> transfer.source().isCached(transfer.sourceOffset()));
-      (isCached ? Parallelism.SEQUENTIAL : parallelism).forEach(transfers, transfer -> runTransfer(transfer, sink));
+      boolean isCached =
+          transfers.stream()
+              .allMatch(transfer -> transfer.source().isCached(transfer.sourceOffset()));
+      (isCached ? Parallelism.SEQUENTIAL : parallelism)
+          .forEach(transfers, transfer -> runTransfer(transfer, sink));
       PageChecksums checksums = new PageChecksums(channel);
       for (CopiedChunk chunk : chunks) {
         checksums.checkChunk(chunk.source(), chunk.column());
@@ -153,18 +181,24 @@ public final class ParquetAssembler {
     }
   }
 
-  // A local write error is thrown after the request, so that the store does not take it for a failed request.
+  // A local write error is thrown after the request, so that the store does not take it for a
+  // failed request.
   private static void runTransfer(Transfer transfer, RangeSink sink) {
     AtomicReference<@Nullable IOException> writeFailure = new AtomicReference<>();
     try {
-      transfer.source().readRange(transfer.sourceOffset(), transfer.length(), (position, data) -> {
-        try {
-          sink.write(position - transfer.sourceOffset() + transfer.targetOffset(), data);
-        } catch (IOException e) {
-          writeFailure.set(e);
-          data.position(data.limit());
-        }
-      });
+      transfer
+          .source()
+          .readRange(
+              transfer.sourceOffset(),
+              transfer.length(),
+              (position, data) -> {
+                try {
+                  sink.write(position - transfer.sourceOffset() + transfer.targetOffset(), data);
+                } catch (IOException e) {
+                  writeFailure.set(e);
+                  data.position(data.limit());
+                }
+              });
     } catch (IOException e) {
       writeFailure.set(e);
     }

@@ -1,7 +1,7 @@
 package dev.stagewrite.query.input.parquet;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 

@@ -1,23 +1,26 @@
 package dev.stagewrite.query.input.parquet;
 
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import dev.stagewrite.core.ErrorCode;
-import java.io.IOException;
-import java.util.List;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import org.jspecify.annotations.Nullable;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RangeSink;
-import dev.stagewrite.core.StagewriteException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
-/** The validated footer of a Parquet object, with the last bytes of the object that were read for it. */
+/**
+ * The validated footer of a Parquet object, with the last bytes of the object that were read for
+ * it.
+ */
 public final class ParquetFooter {
   static final int MAGIC = 0x31524150;
   static final int MAGIC_BYTES = 4;
@@ -35,7 +38,8 @@ public final class ParquetFooter {
   private final FileMetaData metadata;
   private final List<ParquetField> fields;
 
-  private ParquetFooter(ObjectStore store, Location location, @Nullable String etag, long sizeBytes) throws IOException {
+  private ParquetFooter(ObjectStore store, Location location, @Nullable String etag, long sizeBytes)
+      throws IOException {
     this.store = store;
     this.location = location;
     this.etag = etag;
@@ -47,22 +51,28 @@ public final class ParquetFooter {
     ByteBuffer trailer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
     int magic = trailer.getInt(tail.length - MAGIC_BYTES);
     if (magic != MAGIC) {
-      throw new IOException(magic == ENCRYPTED_MAGIC ? "it is encrypted" : "it does not end with PAR1, so it is truncated or has another format");
+      throw new IOException(
+          magic == ENCRYPTED_MAGIC
+              ? "it is encrypted"
+              : "it does not end with PAR1, so it is truncated or has another format");
     }
     int length = trailer.getInt(tail.length - TRAILER_BYTES);
     long offset = sizeBytes - TRAILER_BYTES - length;
     if (length <= 0 || length > MAXIMUM_FOOTER_BYTES || offset < MAGIC_BYTES) {
       throw new IOException("its footer length " + length + " is invalid");
     }
-    metadata = Util.readFileMetaData(offset >= tailOffset
-        ? new ByteArrayInputStream(tail, (int) (offset - tailOffset), length)
-        : new ByteArrayInputStream(store.readBytes(location, etag, offset, length)));
+    metadata =
+        Util.readFileMetaData(
+            offset >= tailOffset
+                ? new ByteArrayInputStream(tail, (int) (offset - tailOffset), length)
+                : new ByteArrayInputStream(store.readBytes(location, etag, offset, length)));
     fields = ParquetField.listFields(metadata.getSchema());
     checkRowGroups(offset);
   }
 
   /** Reads a footer, usually in one request. The error for a malformed one names the object. */
-  public static ParquetFooter read(ObjectStore store, Location location, @Nullable String etag, long sizeBytes) {
+  public static ParquetFooter read(
+      ObjectStore store, Location location, @Nullable String etag, long sizeBytes) {
     try {
       return new ParquetFooter(store, location, etag, sizeBytes);
     } catch (IOException e) {
@@ -72,7 +82,10 @@ public final class ParquetFooter {
 
   /** Returns the error for an object whose content cannot be read. */
   public static StagewriteException createCorruptException(Location location, Exception cause) {
-    return new StagewriteException(ErrorCode.INVALID_INPUT, "Cannot read " + location + " as Parquet: " + cause.getMessage(), cause);
+    return new StagewriteException(
+        ErrorCode.INVALID_INPUT,
+        "Cannot read " + location + " as Parquet: " + cause.getMessage(),
+        cause);
   }
 
   private void checkRowGroups(long footerOffset) throws IOException {
@@ -88,14 +101,21 @@ public final class ParquetFooter {
       rowCount += rowGroup.getNum_rows();
       for (ColumnChunk chunk : rowGroup.getColumns()) {
         ColumnMetaData column = chunk.getMeta_data();
-        if (column == null || (rowGroup.getNum_rows() > 0 && (getOffset(column) < MAGIC_BYTES
-            || column.getTotal_compressed_size() <= 0 || column.getTotal_compressed_size() > footerOffset - getOffset(column)))) {
+        if (column == null
+            || (rowGroup.getNum_rows() > 0
+                && (getOffset(column) < MAGIC_BYTES
+                    || column.getTotal_compressed_size() <= 0
+                    || column.getTotal_compressed_size() > footerOffset - getOffset(column)))) {
           throw new IOException("a column chunk lies outside the file");
         }
       }
     }
     if (rowCount != metadata.getNum_rows()) {
-      throw new IOException("its row groups have " + rowCount + " rows, but its footer states " + metadata.getNum_rows());
+      throw new IOException(
+          "its row groups have "
+              + rowCount
+              + " rows, but its footer states "
+              + metadata.getNum_rows());
     }
   }
 
@@ -122,7 +142,11 @@ public final class ParquetFooter {
 
   static long getOffset(ColumnMetaData column) {
     long dictionaryOffset = column.getDictionary_page_offset();
-    return dictionaryOffset >= MAGIC_BYTES && (dictionaryOffset < column.getData_page_offset() || column.getData_page_offset() == 0) ? dictionaryOffset : column.getData_page_offset();
+    return dictionaryOffset >= MAGIC_BYTES
+            && (dictionaryOffset < column.getData_page_offset()
+                || column.getData_page_offset() == 0)
+        ? dictionaryOffset
+        : column.getData_page_offset();
   }
 
   /** Returns whether the bytes from {@code offset} need no further request. */
