@@ -27,22 +27,19 @@ final class IcebergFilters {
           RangeFilter.isFloatingPoint(filter.column())
               && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
       if (!name.contains(".") && type.isPrimitiveType() && !hasZero) {
-        try {
-          conjunction =
-              Expressions.and(
-                  conjunction,
-                  toPredicate(
-                      filter,
-                      filter.values().stream().map(value -> toValue(type, value)).toList()));
-        } catch (ArithmeticException e) {
-          continue;
-        }
+        conjunction = Expressions.and(conjunction, toPredicate(filter, type));
       }
     }
     return conjunction;
   }
 
-  private static Expression toPredicate(RangeFilter filter, List<Object> values) {
+  private static Expression toPredicate(RangeFilter filter, Type type) {
+    List<Object> values;
+    try {
+      values = filter.values().stream().map(value -> toValue(type, value)).toList();
+    } catch (ArithmeticException e) {
+      return Expressions.alwaysTrue();
+    }
     String name = filter.column().name();
     return switch (filter.operator()) {
       case EQ, IN -> Expressions.in(name, values);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
@@ -33,8 +34,11 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -55,6 +59,17 @@ public final class IcebergSource implements InputSource {
           "partition",
           "split_offsets",
           "key_metadata");
+
+  private static final List<String> FILTERED_MANIFEST_COLUMNS =
+      Stream.concat(
+              MANIFEST_COLUMNS.stream(),
+              Stream.of(
+                  "value_counts",
+                  "null_value_counts",
+                  "nan_value_counts",
+                  "lower_bounds",
+                  "upper_bounds"))
+          .toList();
 
   private final Environment environment;
   private final String name;
@@ -102,6 +117,40 @@ public final class IcebergSource implements InputSource {
             location, manifest.path());
       }
     }
+    if (snapshot != null) {
+      checkFileCount(
+          String.valueOf(snapshot.manifestListLocation()),
+          countLiveFiles(manifests),
+          findTotal(SnapshotSummary.TOTAL_DATA_FILES_PROP));
+    }
+  }
+
+  private @Nullable Long findTotal(String property) {
+    String total =
+        snapshot == null || snapshot.summary() == null ? null : snapshot.summary().get(property);
+    return total == null ? null : Long.valueOf(total);
+  }
+
+  /** Returns null if a manifest of format version 1 has no counts. */
+  private static @Nullable Long countLiveFiles(List<ManifestFile> manifests) {
+    return manifests.stream()
+            .anyMatch(
+                manifest ->
+                    manifest.addedFilesCount() == null || manifest.existingFilesCount() == null)
+        ? null
+        : Long.valueOf(
+            manifests.stream()
+                .mapToLong(manifest -> manifest.addedFilesCount() + manifest.existingFilesCount())
+                .sum());
+  }
+
+  /** Avro reads a truncated file as a shorter one, which would silently drop input. */
+  private static void checkFileCount(
+      String path, @Nullable Long fileCount, @Nullable Long expectedCount) {
+    if (fileCount != null && expectedCount != null && fileCount < expectedCount) {
+      throw StagewriteException.ofInvalidInput(
+          "%s is corrupt: it lists %d data files; expected %d", path, fileCount, expectedCount);
+    }
   }
 
   /** Returns the schema with which a snapshot is read. */
@@ -118,11 +167,8 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public long sumSizeBytes() {
-    String total =
-        snapshot == null || snapshot.summary() == null
-            ? null
-            : snapshot.summary().get(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
-    return total != null ? Long.parseLong(total) : pinInput(List.of()).sumSizeBytes();
+    Long total = findTotal(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
+    return total != null ? total : pinInput(List.of()).sumSizeBytes();
   }
 
   @Override
@@ -194,9 +240,21 @@ public final class IcebergSource implements InputSource {
       return files;
     }
     Map<Integer, String> identityColumns = findIdentityColumns(spec);
+    Evaluator partitionEvaluator =
+        new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter));
+    InclusiveMetricsEvaluator metricsEvaluator = new InclusiveMetricsEvaluator(schema, filter);
+    long fileCount = 0;
     try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(manifest, fileIo, specs).select(MANIFEST_COLUMNS).filterRows(filter)) {
+        ManifestFiles.read(manifest, fileIo, specs)
+            .select(
+                filter.op() == Expression.Operation.TRUE
+                    ? MANIFEST_COLUMNS
+                    : FILTERED_MANIFEST_COLUMNS)) {
       for (DataFile file : reader) {
+        fileCount++;
+        if (!partitionEvaluator.eval(file.partition()) || !metricsEvaluator.eval(file)) {
+          continue;
+        }
         if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
           throw StagewriteException.ofInvalidInput(
               "Data file %s of table %s is not unencrypted Parquet, the only supported format",
@@ -222,6 +280,7 @@ public final class IcebergSource implements InputSource {
                 Objects.requireNonNullElse(file.splitOffsets(), List.of()),
                 null));
       }
+      checkFileCount(manifest.path(), fileCount, countLiveFiles(List.of(manifest)));
       return files;
     } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
       throw new StagewriteException(
