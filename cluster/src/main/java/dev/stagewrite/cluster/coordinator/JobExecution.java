@@ -16,9 +16,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +33,7 @@ final class JobExecution implements JobListener {
   private final Committer committer;
   private final JobSchedule schedule;
   private final Consumer<JobProgress> endListener;
-  private final AtomicInteger stagedBatchCount = new AtomicInteger();
+
   private final AtomicBoolean isFinishing = new AtomicBoolean();
   private final AtomicBoolean isCheckingState = new AtomicBoolean();
   private volatile boolean isStopped;
@@ -61,12 +59,11 @@ final class JobExecution implements JobListener {
     if (dispatchLimit >= 0) {
       committer.recoverStartedRanges();
     }
-    BitSet missingIndexes = committer.getMissingIndexes();
-    stagedBatchCount.set(job.getPlan().batchCount() - missingIndexes.cardinality());
+
     this.schedule =
         new JobSchedule(
             new PlanKey(entry.key(), planId),
-            missingIndexes,
+            committer.getMissingIndexes(),
             job.getPlan().intermediateBatchCount(),
             dispatchLimit,
             entry.faults(),
@@ -116,7 +113,7 @@ final class JobExecution implements JobListener {
         entry.key(),
         isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING,
         job.getPlan().batchCount(),
-        stagedBatchCount.get(),
+        totals.batchCount(),
         totals.rowCount(),
         totals.fileCount(),
         totals.sizeBytes(),
@@ -145,7 +142,7 @@ final class JobExecution implements JobListener {
       context.scheduler().finishCollection(schedule, fragment.batchIndex(), Failure.of(e));
       return;
     }
-    stagedBatchCount.incrementAndGet();
+
     context.counters().incrementCount(EventCounters.Event.STAGED_BATCHES);
     context.counters().addCount(EventCounters.Event.STAGED_ROWS, fragment.sumRowCounts());
     context.counters().addCount(EventCounters.Event.STAGED_BYTES, fragment.sumSizeBytes());
@@ -154,8 +151,7 @@ final class JobExecution implements JobListener {
   }
 
   private void finishIfComplete(long startNanos) {
-    if (stagedBatchCount.get() < job.getPlan().batchCount()
-        || !isFinishing.compareAndSet(false, true)) {
+    if (!committer.isComplete() || !isFinishing.compareAndSet(false, true)) {
       return;
     }
     runAsync(

@@ -12,6 +12,7 @@ import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -152,8 +153,10 @@ final class JobManager implements JobService {
                         + "' of table "
                         + key.table()
                         + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
-    return new JobInspector(Table.at(context.environment(), key.table()))
-        .findOutcome(key.jobId())
+    Table table = Table.at(context.environment(), key.table());
+    return new JobStateMachine(table, key.jobId())
+        .findState()
+        .flatMap(existing -> new JobInspector(table).findOutcome(key.jobId()))
         .map(state -> ManagedJob.applyOutcome(progress, state))
         .orElse(progress);
   }

@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryPlanner;
@@ -195,7 +196,9 @@ final class ManagedJob {
     }
     try {
       OutageRetries.callThroughOutage(
-          entry.key(), Thread.currentThread()::isInterrupted, () -> getTable());
+          entry.key(),
+          Thread.currentThread()::isInterrupted,
+          () -> new GarbageCollector(getTable()).collectJob(entry.key().jobId(), false));
       context.counters().incrementCount(EventCounters.Event.CLEANED_JOBS);
     } catch (RuntimeException e) {
       LOGGER.warn(

@@ -8,7 +8,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.execution.Batch;
-import dev.stagewrite.query.execution.BatchRunner;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -87,13 +86,11 @@ final class AttemptTask {
         listener.accept(new WorkerMessage.Report(assignment.id(), staged.get(), null, true));
         return;
       }
-      acquireSlot();
-      BatchRunner runner = entry.loadRunner();
-      try (Batch batch = runner.createBatch(assignment.batchIndex())) {
+      try (Batch batch = entry.loadRunner().createBatch(assignment.batchIndex())) {
         staged =
             assignment.kind() == Assignment.Kind.ISOLATED
-                ? runIsolated(job)
-                : runBatch(job, batch, () -> entry.idleRunners.add(runner));
+                ? runIsolated(job, batch)
+                : runBatch(job, batch);
         listener.accept(
             new WorkerMessage.Report(assignment.id(), staged.orElse(null), null, false));
       }
@@ -102,8 +99,10 @@ final class AttemptTask {
     }
   }
 
-  private Optional<Fragment> runBatch(Job job, Batch batch, Runnable releaseRunner) {
-    int uploadShare = computeResult(batch, releaseRunner);
+  private Optional<Fragment> runBatch(Job job, Batch batch) {
+    setCancelAction(batch::cancel);
+    batch.fetchInput();
+    int uploadShare = computeResult(batch);
     try {
       while (assignment.kind() == Assignment.Kind.ZOMBIE
           && !job.getStateMachine().readState().state().hasEnded()) {
@@ -121,8 +120,9 @@ final class AttemptTask {
   }
 
   /** Computes in a slot, and returns the upload permits that it acquired. */
-  private int computeResult(Batch batch, Runnable releaseRunner) {
+  private int computeResult(Batch batch) {
     long fetchedAtNanos = System.nanoTime();
+    acquireSlot();
     long computeNanos;
     int uploadShare;
     try {
@@ -130,10 +130,12 @@ final class AttemptTask {
       batch.computeResult();
       computeNanos = System.nanoTime() - startNanos;
       // A zombie waits for the end of its job, which must not wait for the zombie's permits.
-      uploadShare = assignment.kind() == Assignment.Kind.ZOMBIE ? 0 : resources.getUploadShare(0);
+      uploadShare =
+          assignment.kind() == Assignment.Kind.ZOMBIE
+              ? 0
+              : resources.getUploadShare(batch.getOutputSizeBytes());
       awaitCancellably(() -> resources.uploadMegabytes().acquire(uploadShare));
     } finally {
-      releaseRunner.run();
       resources.slots().release();
     }
     synchronized (this) {
@@ -142,18 +144,19 @@ final class AttemptTask {
     computedListener.accept(
         new WorkerMessage.Computed(
             assignment.id(),
-            160_000_000,
+            batch.getInputSizeBytes(),
             computeNanos,
             System.nanoTime() - fetchedAtNanos - computeNanos));
     return uploadShare;
   }
 
-  private Optional<Fragment> runIsolated(Job job) {
+  private Optional<Fragment> runIsolated(Job job, Batch batch) {
+    acquireSlot();
     try (IsolatedBatch process =
         new IsolatedBatch(
             assignment, resources.scratchDirectory(), resources.settings().slotMemoryBytes())) {
       setCancelAction(process::killProcess);
-      process.awaitSuccess("its input");
+      process.awaitSuccess(batch.describeInput());
       return job.findFragment(assignment.batchIndex(), null);
     } finally {
       resources.slots().release();

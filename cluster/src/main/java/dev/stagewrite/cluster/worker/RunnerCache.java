@@ -1,7 +1,5 @@
 package dev.stagewrite.cluster.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -16,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +41,7 @@ final class RunnerCache {
   final class Entry implements AutoCloseable {
     private final PlanKey plan;
     private @Nullable Job job;
-    final Queue<BatchRunner> idleRunners = new java.util.concurrent.ConcurrentLinkedQueue<>();
+    private @Nullable BatchRunner runner;
     private int useCount;
     private long lastUseNanos;
     private boolean hasEnded;
@@ -71,15 +68,17 @@ final class RunnerCache {
       return job;
     }
 
-    BatchRunner loadRunner() {
-      BatchRunner runner = idleRunners.poll();
-      return runner != null || slotMemoryBytes == 0
-          ? requireNonNull(runner)
-          : new BatchRunner(loadJob(), scratchDirectory);
+    synchronized BatchRunner loadRunner() {
+      if (runner == null) {
+        runner = new BatchRunner(loadJob(), scratchDirectory, slotMemoryBytes);
+      }
+      return runner;
     }
 
     private synchronized void closeRunner() {
-      idleRunners.forEach(BatchRunner::close);
+      if (runner != null) {
+        runner.close();
+      }
     }
 
     @Override
