@@ -20,12 +20,6 @@
       <artifactId>ratis-server</artifactId>
       <version>3.3.1</version>
     </dependency>
-    <!-- Ratis needs a metrics implementation, and 3.3.1 publishes none. -->
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>3.2.1</version>
-    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-cbor</artifactId>
