@@ -45,11 +45,6 @@ public final class StoreCommand implements Callable<Integer> {
   @Option(names = "--node-index", description = "The index of this node in --peers, from 0.")
   private @Nullable Integer nodeIndex;
 
-  @Option(
-      names = "--bucket",
-      description = "A bucket to create if it is missing. The bucket 'warehouse' always exists.")
-  private @Nullable String bucket;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (StoreNode node = startNode()) {
@@ -62,9 +57,6 @@ public final class StoreCommand implements Callable<Integer> {
   private StoreNode startNode() throws IOException {
     if (peers.isEmpty() != (nodeIndex == null)) {
       throw StagewriteException.ofInvalidInput("--peers and --node-index must be given together");
-    }
-    if (bucket != null && !bucket.equals("warehouse")) {
-      throw StagewriteException.ofInvalidInput("--bucket '%s' must be 'warehouse'", bucket);
     }
     try {
       return new StoreNode(

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final long RETRY_DELAY_MILLIS = 50;
-  private static final long PROBE_INTERVAL_MILLIS = 200;
+  private static final long LIVENESS_INTERVAL_MILLIS = 200;
   private final Semaphore wakeUps = new Semaphore(0);
   private final RaftTransport transport;
   private final int followerIndex;
@@ -69,7 +69,7 @@ final class FollowerAppender extends LogAppenderBase {
     while (isRunning()) {
       try {
         if (!reachable) {
-          probeFollower().get();
+          transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]).get();
           reachable = true;
           LOGGER.info("{}: the follower is available", getFollower().getName());
         }
@@ -158,25 +158,21 @@ final class FollowerAppender extends LogAppenderBase {
     throw new IOException("the follower refused the request at term " + followerTerm);
   }
 
+  /**
+   * Calls the follower. It counts as alive until the call fails, because it may be waiting for its
+   * disk; reads do not depend on this.
+   */
   private byte[] callFollower(Operation operation, byte[] content)
       throws ExecutionException, InterruptedException {
     CompletableFuture<byte[]> response = transport.sendRequest(followerIndex, operation, content);
-    CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
     while (true) {
       try {
-        byte[] reply = response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        byte[] reply = response.get(LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         getFollower().updateLastRpcResponseTime();
         return reply;
       } catch (TimeoutException e) {
-        if (probe.isDone()) {
-          probe = probeFollower().thenRun(getFollower()::updateLastRpcResponseTime);
-        }
+        getFollower().updateLastRpcResponseTime();
       }
     }
-  }
-
-  /** Succeeds if the follower takes part in Raft. It does not wait for the follower's disk. */
-  private CompletableFuture<byte[]> probeFollower() {
-    return transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]);
   }
 }

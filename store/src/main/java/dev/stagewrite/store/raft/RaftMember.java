@@ -82,6 +82,10 @@ public final class RaftMember implements AutoCloseable {
         topology.getMembers(groupIndex).stream()
             .map(member -> RaftPeer.newBuilder().setId(RaftTransport.toPeerId(member)).build())
             .toList();
+    Path logDirectory = DurableFiles.createDirectory(directory.resolve("log"));
+    if (peers.size() == 1) {
+      TornLogTail.removePadding(logDirectory);
+    }
     server =
         RaftServer.newBuilder()
             .setServerId(RaftTransport.toPeerId(topology.nodeIndex()))
@@ -91,9 +95,7 @@ public final class RaftMember implements AutoCloseable {
             .setParameters(parameters)
             .setProperties(
                 RaftConfiguration.createProperties(
-                    DurableFiles.createDirectory(directory.resolve("log")),
-                    environment.settings(),
-                    peers.size() == 1))
+                    logDirectory, environment.settings(), peers.size() == 1))
             .build();
     division = server.getDivision(groupId);
   }

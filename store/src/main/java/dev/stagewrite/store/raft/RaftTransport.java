@@ -93,8 +93,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) {
       throw new IOException("a replica that has not caught up cannot be a candidate");
     }
+    // Ratis would ignore the vote of a replica with an empty log, which that replica's gate has
+    // made safe.
     return RequestVoteReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request));
+            callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request))
+        .toBuilder()
+        .clearLastEntry()
+        .build();
   }
 
   @Override

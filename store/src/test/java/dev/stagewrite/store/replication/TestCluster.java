@@ -35,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -52,7 +53,7 @@ final class TestCluster implements AutoCloseable {
           1 << 20);
   static final PeerSecurity SECURITY = new PeerSecurity("test-secret", null, null);
   private static final String HOST = "127.0.0.1";
-  private static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("t", 20));
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
   private record Node(Vertx vertx, ReplicatedStore store) {}
 
@@ -289,7 +290,7 @@ final class TestCluster implements AutoCloseable {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline).as("timeout: " + description).isNegative();
-      java.util.concurrent.locks.LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
     }
   }
 

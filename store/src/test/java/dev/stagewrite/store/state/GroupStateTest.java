@@ -1,0 +1,120 @@
+package dev.stagewrite.store.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.store.backend.KeyValueStore.Condition;
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.peer.Codec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupStateTest implements BodyListener {
+  private static final long NONCE = 77;
+  private static final long EPOCH = 1;
+  private static final long BODY_BYTES = 1 << 20;
+  private final List<BodyId> removedBodies = new ArrayList<>();
+  private GroupState state;
+  private long logIndex;
+
+  @BeforeEach
+  void openSession(@TempDir Path directory) throws IOException {
+    Database.loadLibrary(directory);
+    state = new GroupState(new Database(directory.resolve("database"), null, failure -> {}));
+    assertThat(applyBatch(new WriteBatch(0, NONCE, 0, 0, 0, List.of())).epoch()).isEqualTo(EPOCH);
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    state.database().close();
+  }
+
+  @Override
+  public void handleBodyAdded(BodyId body) {}
+
+  @Override
+  public void handleBodyRemoved(BodyId body) {
+    removedBodies.add(body);
+  }
+
+  @Override
+  public void handleStateLoaded() {}
+
+  private Session applyBatch(WriteBatch batch) {
+    return Codec.decodeBytes(state.applyBatch(batch, ++logIndex, this), Session.class);
+  }
+
+  private static WriteBatch createBatch(long sequence, long watermark, Mutation... mutations) {
+    return new WriteBatch(0, NONCE, EPOCH, sequence, watermark, List.of(mutations));
+  }
+
+  private static BodyId createBody(long number) {
+    return new BodyId(0, EPOCH, number, BODY_BYTES);
+  }
+
+  private static Mutation createPut(long bodyNumber, Condition condition) {
+    return new Mutation(
+        "key",
+        new Entry(
+            "key",
+            BODY_BYTES,
+            "etag" + bodyNumber,
+            0,
+            Map.of(),
+            createBody(bodyNumber).toName().getBytes(UTF_8)),
+        condition);
+  }
+
+  private Optional<String> readEtag() {
+    return state.readValues(List.of("key")).get(0).decodeEntry().map(Entry::etag);
+  }
+
+  @Test
+  void repeatedBatchReturnsItsFirstOutcomes() {
+    WriteBatch batch =
+        createBatch(
+            1, 0, createPut(0, new Condition(true, null)), createPut(1, new Condition(true, null)));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(applyBatch(batch).outcomes())
+          .containsExactly(Outcome.WRITTEN, Outcome.CONDITION_FAILED);
+    }
+    assertThat(removedBodies).containsExactly(createBody(1));
+    assertThat(applyBatch(new WriteBatch(0, NONCE, 0, 0, 0, List.of())).epoch()).isEqualTo(EPOCH);
+  }
+
+  @Test
+  void laterBatchOrSessionPreventsDelayedBatch() {
+    applyBatch(createBatch(2, 0));
+    applyBatch(createBatch(1, 0, createPut(0, Condition.NONE)));
+    applyBatch(new WriteBatch(0, NONCE + 1, 0, 0, 0, List.of()));
+    assertThat(applyBatch(createBatch(3, 0, createPut(1, Condition.NONE))).nonce())
+        .isEqualTo(NONCE + 1);
+    assertThat(readEtag()).isEmpty();
+  }
+
+  @Test
+  void bodyIsGarbageOnlyWhenNoBatchCanReferenceIt() {
+    applyBatch(createBatch(1, 2, createPut(0, Condition.NONE)));
+    List<BodyId> bodies =
+        List.of(
+            createBody(0),
+            createBody(1),
+            createBody(2),
+            new BodyId(0, 99, 0, BODY_BYTES),
+            new BodyId(1, EPOCH, 0, BODY_BYTES));
+    assertThat(bodies.stream().filter(state::isGarbage)).containsExactly(createBody(1));
+    applyBatch(new WriteBatch(0, NONCE + 1, 0, 0, 0, List.of()));
+    assertThat(bodies.stream().filter(state::isGarbage))
+        .containsExactly(createBody(1), createBody(2));
+    assertThat(readEtag()).contains("etag0");
+  }
+}
