@@ -185,7 +185,6 @@ public final class VersionManager {
         snapshot -> lastLogIndexes.getOrDefault(snapshot.snapshotId(), -1) + 1;
     Set<Long> referencedIds =
         metadata.refs().values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
-    // Timestamps in metadata never decrease, so they can be ahead of this clock.
     long nowMillis = table.getEnvironment().clock().millis();
     return metadata.snapshots().stream()
         .sorted(
