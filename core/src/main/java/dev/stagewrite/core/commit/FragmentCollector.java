@@ -50,7 +50,7 @@ final class FragmentCollector {
     final Map<Location, byte[]> unwrittenFiles = new ConcurrentSkipListMap<>();
     final Map<Location, Long> uncheckedSizes = new ConcurrentSkipListMap<>();
     final AtomicBoolean isRecordStarted = new AtomicBoolean();
-final AtomicBoolean isWritingEarly = new AtomicBoolean();
+    final AtomicBoolean isWritingEarly = new AtomicBoolean();
     volatile @Nullable RangeBuilder builder;
     volatile @Nullable RangeRecord record;
 
@@ -150,7 +150,8 @@ final AtomicBoolean isWritingEarly = new AtomicBoolean();
       return;
     }
     getParallelism().forEach(fragment.files(), file -> checkFile(range, file.location()));
-    if (range.record == null) { writeFilesEarly(range);
+    if (range.record == null) {
+      writeFilesEarly(range);
     } else if (missingCount > 0
         && range.uncheckedSizes.isEmpty()
         && range.isRecordStarted.compareAndSet(false, true)) {
@@ -229,10 +230,17 @@ final AtomicBoolean isWritingEarly = new AtomicBoolean();
   }
 
   /** Writes the manifests of an unfinished range, unless another thread is doing so. */
-private void writeFilesEarly(Range range) {
- if (!range.unwrittenFiles.isEmpty() && range.isWritingEarly.compareAndSet(false, true)) { try { writeFiles(range); } finally { range.isWritingEarly.set(false); } } }
+  private void writeFilesEarly(Range range) {
+    if (!range.unwrittenFiles.isEmpty() && range.isWritingEarly.compareAndSet(false, true)) {
+      try {
+        writeFiles(range);
+      } finally {
+        range.isWritingEarly.set(false);
+      }
+    }
+  }
 
-private void writeFiles(Range range) {
+  private void writeFiles(Range range) {
     getParallelism()
         .forEach(
             List.copyOf(range.unwrittenFiles.keySet()), location -> writeFile(range, location));

@@ -1,95 +1,133 @@
 package dev.stagewrite.core.commit;
 
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.status.JobSummary;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.time.Duration;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.maintenance.GarbageCollector;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.status.JobInspector;
-import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.status.JobSummary;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import dev.stagewrite.core.testing.TestTable;
-import dev.stagewrite.core.maintenance.VersionManager;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.stagewrite.core.job.WriteMode.APPEND;import static org.assertj.core.api.Assertions.catchThrowable;
-import static dev.stagewrite.core.testing.TestTable.assertFailure;
-import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+
 /** Uses appends, in which a second publication would double the rows. */
 class AmbiguousCommitTest {
   private final TestTable fixture = new TestTable();
 
-  @Test void publishesOnceWhenEveryWriteIsAppliedAndThenResent() {
-    fixture.fault = (operation, location, request) -> {
-      assertThat(operation).isNotEqualTo(Operation.DELETE);
-      request.get();
-      return request.get();
-    };
+  @Test
+  void publishesOnceWhenEveryWriteIsAppliedAndThenResent() {
+    fixture.fault =
+        (operation, location, request) -> {
+          assertThat(operation).isNotEqualTo(Operation.DELETE);
+          request.get();
+          return request.get();
+        };
     assertThat(fixture.commitJob("first", APPEND, "a", "b", "c").version()).isEqualTo(1);
     assertThat(fixture.commitJob("second", APPEND, "d").version()).isEqualTo(2);
     assertThat(fixture.readRows()).containsExactly("a", "b", "c", "d");
   }
 
-  @Test void publishesAtMostOnceAfterCrashBeforeOrAfterAnyRequest() {
+  @Test
+  void publishesAtMostOnceAfterCrashBeforeOrAfterAnyRequest() {
     for (boolean isAborted : new boolean[] {false, true}) {
       AtomicBoolean wasReached = new AtomicBoolean(true);
       for (int step = 0; wasReached.get(); step++) {
         TestTable run = new TestTable();
         Job job = run.stageJob("job", APPEND, "a", "b", "c");
         AtomicInteger remainingCount = new AtomicInteger(step);
-        Runnable crash = () -> { if (remainingCount.getAndDecrement() == 0) { throw new OutOfMemoryError("Injected crash"); } };
-        run.fault = (operation, location, request) -> { crash.run(); Object result = request.get(); crash.run(); return result; };
+        Runnable crash =
+            () -> {
+              if (remainingCount.getAndDecrement() == 0) {
+                throw new OutOfMemoryError("Injected crash");
+              }
+            };
+        run.fault =
+            (operation, location, request) -> {
+              crash.run();
+              Object result = request.get();
+              crash.run();
+              return result;
+            };
         wasReached.set(catchThrowable(new Committer(job)::commitJob) instanceof OutOfMemoryError);
         run.fault = TestTable.NO_FAULT;
         assertThat(run.readRows()).isIn(List.of(), List.of("a", "b", "c"));
-        boolean isCommitted = isAborted ? job.getStateMachine().abortJob("test").result() != null : new Committer(job).commitJob().version() == 1;
+        boolean isCommitted =
+            isAborted
+                ? job.getStateMachine().abortJob("test").result() != null
+                : new Committer(job).commitJob().version() == 1;
         new GarbageCollector(run.table).collectTable(false);
-        assertThat(run.readRows()).as("step %d", step).isEqualTo(isCommitted ? List.of("a", "b", "c") : List.of());
+        assertThat(run.readRows())
+            .as("step %d", step)
+            .isEqualTo(isCommitted ? List.of("a", "b", "c") : List.of());
       }
     }
   }
 
-  @Test void publishesOnceWhenRivalCommitsExpiresAndCleansAtAnyStep() {
+  @Test
+  void publishesOnceWhenRivalCommitsExpiresAndCleansAtAnyStep() {
     AtomicBoolean wasReached = new AtomicBoolean(true);
     for (int step = 0; wasReached.get(); step++) {
       TestTable run = new TestTable();
       run.commitJob("base", APPEND, "base");
       Job job = run.stageJob("job", APPEND, "a", "b", "c");
-      Job paused = Job.load(run.openHandle(TestTable.runAtStep(step + 2, wasReached, () -> {
-        new Committer(job).commitJob();
-        run.commitJob("later", APPEND, "later");
-        new VersionManager(run.table).expireVersions(Duration.ZERO, 1, false);
-        new GarbageCollector(run.table).collectTable(false);
-      })), "job");
+      Job paused =
+          Job.load(
+              run.openHandle(
+                  TestTable.runAtStep(
+                      step + 2,
+                      wasReached,
+                      () -> {
+                        new Committer(job).commitJob();
+                        run.commitJob("later", APPEND, "later");
+                        new VersionManager(run.table).expireVersions(Duration.ZERO, 1, false);
+                        new GarbageCollector(run.table).collectTable(false);
+                      })),
+              "job");
       assertThat(new Committer(paused).commitJob().version()).as("step %d", step).isEqualTo(2);
-      assertThat(run.readRows()).filteredOn(row -> !row.equals("later")).containsExactly("a", "b", "base", "c");
+      assertThat(run.readRows())
+          .filteredOn(row -> !row.equals("later"))
+          .containsExactly("a", "b", "base", "c");
     }
   }
 
-  @Test void ignoresPointerWriteThatLandsAfterItsResolution() {
+  @Test
+  void ignoresPointerWriteThatLandsAfterItsResolution() {
     Job job = fixture.stageJob("job", APPEND, "a");
     List<Supplier<Object>> heldRequests = new ArrayList<>();
     failPointerWrite(heldRequests::add);
     assertFailure(new Committer(job)::commitJob, ErrorCode.OUTCOME_UNKNOWN, "job commit");
-    assertThat(job.getStateMachine().abortJob("test").status()).isEqualTo(JobState.Status.COMMITTED);
+    assertThat(job.getStateMachine().abortJob("test").status())
+        .isEqualTo(JobState.Status.COMMITTED);
     assertThat(heldRequests.get(0).get()).isEqualTo(Optional.empty());
     assertThat(fixture.readRows()).containsExactly("a");
   }
 
-  @Test void findsLostCommitBelowLaterVersionsAndAfterRollbackAndExpiry() {
+  @Test
+  void findsLostCommitBelowLaterVersionsAndAfterRollbackAndExpiry() {
     fixture.commitJob("base", APPEND, "base");
     Job job = fixture.stageJob("job", APPEND, "a");
     failPointerWrite(Supplier::get);
     assertFailure(new Committer(job)::commitJob, ErrorCode.OUTCOME_UNKNOWN);
     JobInspector inspector = new JobInspector(fixture.table);
-    assertThat(inspector.findOutcome("job")).map(JobState::status).contains(JobState.Status.COMMITTED);
-    assertThat(job.getStateMachine().readState().state().status()).isEqualTo(JobState.Status.COMMITTING);
+    assertThat(inspector.findOutcome("job"))
+        .map(JobState::status)
+        .contains(JobState.Status.COMMITTED);
+    assertThat(job.getStateMachine().readState().state().status())
+        .isEqualTo(JobState.Status.COMMITTING);
     VersionManager manager = new VersionManager(fixture.table);
     manager.rollBack(1, false);
     fixture.commitJob("later", APPEND, "later");
@@ -101,11 +139,15 @@ class AmbiguousCommitTest {
 
   /** Fails the next pointer write, after passing it to {@code handler}. */
   private void failPointerWrite(Consumer<Supplier<Object>> handler) {
-    fixture.fault = (operation, location, request) -> {
-      if (operation != Operation.PUT || !location.equals(fixture.table.getLayout().getPointer())) { return request.get(); }
-      fixture.fault = TestTable.NO_FAULT;
-      handler.accept(request);
-      throw TestTable.createOutage();
-    };
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation != Operation.PUT
+              || !location.equals(fixture.table.getLayout().getPointer())) {
+            return request.get();
+          }
+          fixture.fault = TestTable.NO_FAULT;
+          handler.accept(request);
+          throw TestTable.createOutage();
+        };
   }
 }
