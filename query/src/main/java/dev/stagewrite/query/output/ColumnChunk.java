@@ -23,13 +23,11 @@ import org.apache.parquet.format.Util;
  * constants.
  */
 final class ColumnChunk {
-  private static final int ZSTD_LEVEL = 1;
-
-  /** At this level zstd searches for almost no matches and does no entropy coding. */
-  private static final int ZSTD_COPY_LEVEL = -10_000;
-
-  private static final double MINIMUM_SAVING = 0.06;
-  private static final int SKIPPED_PAGE_COUNT = 15;
+  private static final int PAGES_PER_SAMPLE = 16;
+  private static final int MINIMUM_SAMPLE_BYTES = 1024;
+  /** The share of a page's size that each kind of work must save. */
+  private static final double MINIMUM_ENTROPY_SAVING = 0.06;
+  private static final double MINIMUM_MATCH_SAVING = 0.15;
 
   private final LeafColumn column;
   private final PageScratch scratch;
@@ -38,7 +36,7 @@ final class ColumnChunk {
   private final Map<Encoding, Integer> pageCounts = new java.util.EnumMap<>(Encoding.class);
   private long uncompressedSizeBytes;
   private long dictionarySizeBytes;
-  private int pagesToSkip;
+  private PageScratch.Effort effort = PageScratch.Effort.MATCHES;
 
   ColumnChunk(LeafColumn column, PageScratch scratch) {
     this.column = column;
@@ -54,25 +52,24 @@ final class ColumnChunk {
     return buffers;
   }
 
-  /**
-   * Adds the scratch buffer's page. After a page that zstd barely shrinks, the next pages are only
-   * framed.
-   */
+  /** Adds the scratch buffer's page. */
   void addDataPage(int pageSizeBytes, int entryCount, Encoding encoding) {
-    boolean isSkipped = pagesToSkip > 0 && pageCounts.containsKey(encoding);
-    byte[] frame = scratch.compressPage(isSkipped ? ZSTD_COPY_LEVEL : ZSTD_LEVEL);
-    boolean isIncompressible =
-        pageSizeBytes > 1024
-            && frame.length > pageSizeBytes * (1 - MINIMUM_SAVING)
-            && encoding != Encoding.DELTA_LENGTH_BYTE_ARRAY;
-    pagesToSkip = isSkipped ? pagesToSkip - 1 : isIncompressible ? SKIPPED_PAGE_COUNT : 0;
-    pageCounts.merge(encoding, 1, Integer::sum);
-    addPage(
-        buffers.size(),
-        new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length)
-            .setData_page_header(
-                new DataPageHeader(entryCount, encoding, Encoding.RLE, Encoding.RLE)),
-        frame);
+    // The first page of an encoding is no sample, so that a small file is compressed only once.
+    int pageNumber = pageCounts.merge(encoding, 1, Integer::sum);
+    byte[] frame = pageNumber % PAGES_PER_SAMPLE == 2 ? samplePage(pageSizeBytes) : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
+    addPage(buffers.size(), new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length).setData_page_header(new DataPageHeader(entryCount, encoding, Encoding.RLE, Encoding.RLE)), frame);
+  }
+
+  /** Chooses the effort for the next pages by what it saves on this one, and returns this one's frame. */
+  private byte[] samplePage(int pageSizeBytes) {
+    byte[] frame = scratch.compressPage(PageScratch.Effort.MATCHES);
+    if (pageSizeBytes < MINIMUM_SAMPLE_BYTES) { effort = PageScratch.Effort.MATCHES; } else if (pageSizeBytes - frame.length < MINIMUM_ENTROPY_SAVING * pageSizeBytes) {
+      effort = PageScratch.Effort.COPY;
+    } else {
+      int matchSaving = scratch.compressPage(PageScratch.Effort.ENTROPY).length - frame.length;
+      effort = matchSaving < MINIMUM_MATCH_SAVING * pageSizeBytes ? PageScratch.Effort.ENTROPY : PageScratch.Effort.MATCHES;
+    }
+    return frame;
   }
 
   /** Adds the dictionary before the data pages, if one of them uses it. */
@@ -80,7 +77,7 @@ final class ColumnChunk {
     if (pageCounts.containsKey(Encoding.RLE_DICTIONARY)) {
       ByteSink page = scratch.startPage();
       Encodings.writePlain(values, column.getPhysicalType(), page);
-      byte[] frame = scratch.compressPage(ZSTD_LEVEL);
+      byte[] frame = scratch.compressPage(PageScratch.Effort.MATCHES);
       dictionarySizeBytes =
           addPage(
               0,

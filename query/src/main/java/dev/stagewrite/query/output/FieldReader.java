@@ -154,7 +154,8 @@ final class FieldReader {
     ByteBuffer vector = vectors.apply(sourceIndex);
     validity = null;
     if (NativeFunction.VECTOR_GET_VALIDITY.call(vector, (long) count) instanceof ByteBuffer mask) {
-      validity = readLongs(mask, (count + 63) / 64);
+      long[] words = readLongs(mask, (count + 63) / 64);
+ validity = hasNulls(words, count) ? words : null;
     }
     if (leaf != null) {
       return leaf.loadVector(vector, count, validity);
@@ -178,6 +179,13 @@ final class FieldReader {
         children,
         field.type().isMapType() ? getStructFields(elements) : index -> elements,
         Math.toIntExact(NativeFunction.LIST_VECTOR_GET_SIZE.callForLong(vector)));
+  }
+
+  /** A vector often has a validity mask, but no NULL. */
+  private static boolean hasNulls(long[] validity, int count) {
+    long allWords = validity[validity.length - 1] | ~(-1L >>> (64 * validity.length - count));
+    for (int index = 0; index < validity.length - 1; index++) { allWords &= validity[index]; }
+    return allWords != -1L;
   }
 
   static long loadVectors(List<FieldReader> readers, IntFunction<ByteBuffer> vectors, int count) {

@@ -22,6 +22,22 @@ final class PageScratch implements AutoCloseable {
   private ByteBuffer input = ByteBuffer.allocateDirect(0);
   private ByteBuffer output = ByteBuffer.allocateDirect(0);
 
+  /** The zstd parameters of a page; 0 is the level's default. */
+  enum Effort {
+    /** Almost no search for matches, and no entropy coding. */
+    COPY(-10_000, 7, 6),
+    /** Entropy coding, and only the long matches that a table of 64 entries finds. */
+    ENTROPY(1, 7, 6),
+    /** Level 1. */
+    MATCHES(1, 0, 0);
+
+    private final int level;
+    private final int minimumMatchBytes;
+    private final int hashLog;
+
+    Effort(int level, int minimumMatchBytes, int hashLog) { this.level = level; this.minimumMatchBytes = minimumMatchBytes; this.hashLog = hashLog; }
+  }
+
   private PageScratch() {}
 
   static PageScratch acquireScratch() {
@@ -43,18 +59,15 @@ final class PageScratch implements AutoCloseable {
   }
 
   /** Returns the page as a zstd frame. */
-  byte[] compressPage(int level) {
+  byte[] compressPage(Effort effort) {
     int size = page.getSize();
     if (input.capacity() < size || output.capacity() == 0) {
       input = ByteBuffer.allocateDirect(Math.max(size + size / 2, 1 << 18));
       output = ByteBuffer.allocateDirect(Math.toIntExact(Zstd.compressBound(input.capacity())));
     }
     input.put(0, page.getBytes(), 0, size);
-    byte[] frame =
-        new byte
-            [context
-                .setLevel(level)
-                .compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
+    context.setLevel(effort.level).setMinMatch(effort.minimumMatchBytes).setHashLog(effort.hashLog);
+    byte[] frame = new byte[context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
     output.get(0, frame);
     return frame;
   }

@@ -138,7 +138,5 @@ final class ValueDictionary {
     return (int) (((word ^ word >>> 32) * MULTIPLIER) >>> 40);
   }
 
-  private static int hashString(long first, long second) {
-    return hashNumber(first * MULTIPLIER + second);
-  }
+  private static int hashString(long first, long second) { return hashNumber(first + Long.rotateLeft(second, 11)); }
 }
