@@ -25,8 +25,10 @@ import org.apache.parquet.format.Util;
 final class ColumnChunk {
   private static final int PAGES_PER_SAMPLE = 16;
   private static final int MINIMUM_SAMPLE_BYTES = 1024;
+
   /** The share of a page's size that each kind of work must save. */
   private static final double MINIMUM_ENTROPY_SAVING = 0.06;
+
   private static final double MINIMUM_MATCH_SAVING = 0.15;
 
   private final LeafColumn column;
@@ -56,18 +58,34 @@ final class ColumnChunk {
   void addDataPage(int pageSizeBytes, int entryCount, Encoding encoding) {
     // The first page of an encoding is no sample, so that a small file is compressed only once.
     int pageNumber = pageCounts.merge(encoding, 1, Integer::sum);
-    byte[] frame = pageNumber % PAGES_PER_SAMPLE == 2 ? samplePage(pageSizeBytes) : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
-    addPage(buffers.size(), new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length).setData_page_header(new DataPageHeader(entryCount, encoding, Encoding.RLE, Encoding.RLE)), frame);
+    byte[] frame =
+        pageNumber % PAGES_PER_SAMPLE == 2
+            ? samplePage(pageSizeBytes)
+            : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
+    addPage(
+        buffers.size(),
+        new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length)
+            .setData_page_header(
+                new DataPageHeader(entryCount, encoding, Encoding.RLE, Encoding.RLE)),
+        frame);
   }
 
-  /** Chooses the effort for the next pages by what it saves on this one, and returns this one's frame. */
+  /**
+   * Chooses the effort for the next pages by what it saves on this one, and returns this one's
+   * frame.
+   */
   private byte[] samplePage(int pageSizeBytes) {
     byte[] frame = scratch.compressPage(PageScratch.Effort.MATCHES);
-    if (pageSizeBytes < MINIMUM_SAMPLE_BYTES) { effort = PageScratch.Effort.MATCHES; } else if (pageSizeBytes - frame.length < MINIMUM_ENTROPY_SAVING * pageSizeBytes) {
+    if (pageSizeBytes < MINIMUM_SAMPLE_BYTES) {
+      effort = PageScratch.Effort.MATCHES;
+    } else if (pageSizeBytes - frame.length < MINIMUM_ENTROPY_SAVING * pageSizeBytes) {
       effort = PageScratch.Effort.COPY;
     } else {
       int matchSaving = scratch.compressPage(PageScratch.Effort.ENTROPY).length - frame.length;
-      effort = matchSaving < MINIMUM_MATCH_SAVING * pageSizeBytes ? PageScratch.Effort.ENTROPY : PageScratch.Effort.MATCHES;
+      effort =
+          matchSaving < MINIMUM_MATCH_SAVING * pageSizeBytes
+              ? PageScratch.Effort.ENTROPY
+              : PageScratch.Effort.MATCHES;
     }
     return frame;
   }

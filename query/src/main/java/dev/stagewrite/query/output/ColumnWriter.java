@@ -15,14 +15,15 @@ final class ColumnWriter {
   private static final int PAGE_SIZE_BYTES = 1 << 20;
   private static final int DICTIONARY_SIZE_BYTES = 2 << 20;
   private static final int INTEGER_DICTIONARY_COUNT = 4096;
+  private static final int BUFFER_OVERHEAD_BYTES = 80;
 
   private final LeafColumn column;
   private final PageScratch scratch;
-  private final ValueBuffer values;
-  private final ByteSink repetitionLevels = new ByteSink();
+  private ValueBuffer values;
+  private ByteSink repetitionLevels = new ByteSink();
 
   /** Empty until the page has a NULL. */
-  private final ByteSink definitionLevels = new ByteSink();
+  private ByteSink definitionLevels = new ByteSink();
 
   private int entryCount;
   private ColumnChunk chunk;
@@ -51,6 +52,7 @@ final class ColumnWriter {
 
   long getRetainedBytes() {
     return chunk.getStatistics().getSizeBytes()
+        + (long) BUFFER_OVERHEAD_BYTES * chunk.getBuffers().size()
         + values.getCapacityBytes()
         + dictionary.getCapacityBytes()
         + repetitionLevels.getBytes().length
@@ -85,6 +87,13 @@ final class ColumnWriter {
                       & entries.indexes()[entry] >> 31));
     }
     definitionLevels.setSize(end);
+  }
+
+  void releaseBuffers() {
+    flushPage();
+    values = new ValueBuffer(column.isBinary());
+    repetitionLevels = new ByteSink();
+    definitionLevels = new ByteSink();
   }
 
   void flushPage() {

@@ -155,7 +155,7 @@ final class FieldReader {
     validity = null;
     if (NativeFunction.VECTOR_GET_VALIDITY.call(vector, (long) count) instanceof ByteBuffer mask) {
       long[] words = readLongs(mask, (count + 63) / 64);
- validity = hasNulls(words, count) ? words : null;
+      validity = hasNulls(words, count) ? words : null;
     }
     if (leaf != null) {
       return leaf.loadVector(vector, count, validity);
@@ -184,7 +184,9 @@ final class FieldReader {
   /** A vector often has a validity mask, but no NULL. */
   private static boolean hasNulls(long[] validity, int count) {
     long allWords = validity[validity.length - 1] | ~(-1L >>> (64 * validity.length - count));
-    for (int index = 0; index < validity.length - 1; index++) { allWords &= validity[index]; }
+    for (int index = 0; index < validity.length - 1; index++) {
+      allWords &= validity[index];
+    }
     return allWords != -1L;
   }
 

@@ -35,7 +35,11 @@ final class PageScratch implements AutoCloseable {
     private final int minimumMatchBytes;
     private final int hashLog;
 
-    Effort(int level, int minimumMatchBytes, int hashLog) { this.level = level; this.minimumMatchBytes = minimumMatchBytes; this.hashLog = hashLog; }
+    Effort(int level, int minimumMatchBytes, int hashLog) {
+      this.level = level;
+      this.minimumMatchBytes = minimumMatchBytes;
+      this.hashLog = hashLog;
+    }
   }
 
   private PageScratch() {}
@@ -67,7 +71,8 @@ final class PageScratch implements AutoCloseable {
     }
     input.put(0, page.getBytes(), 0, size);
     context.setLevel(effort.level).setMinMatch(effort.minimumMatchBytes).setHashLog(effort.hashLog);
-    byte[] frame = new byte[context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
+    byte[] frame =
+        new byte[context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
     output.get(0, frame);
     return frame;
   }

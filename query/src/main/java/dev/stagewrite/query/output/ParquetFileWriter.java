@@ -77,6 +77,12 @@ final class ParquetFileWriter {
     return estimatedSizeBytes >= targetSizeBytes - targetSizeBytes / 8;
   }
 
+  /** Encodes the buffered values, and frees their buffers. */
+  void releaseBuffers() {
+    columns.forEach(ColumnWriter::releaseBuffers);
+    updateSizes();
+  }
+
   private void updateSizes() {
     estimatedSizeBytes = offset;
     retainedBytes = offset;

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.iceberg.PartitionSpec;
@@ -23,7 +24,10 @@ public final class ResultWriter {
   /** The size at which a file is finished, unless the job sets another. */
   public static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 128L << 20;
 
-  private static final long MINIMUM_MEMORY_LIMIT_BYTES = 256L << 20;
+  /** The heap that the open files of all writers in this process share equally. */
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+
+  private static final AtomicInteger WRITER_COUNT = new AtomicInteger();
   private static final long MAXIMUM_SLICE_BYTES = 8L << 20;
 
   private final ParquetSchema schema;
@@ -74,16 +78,10 @@ public final class ResultWriter {
       PartitionSpec spec,
       long targetFileSizeBytes,
       Consumer<EncodedFile> sink) {
-    long memoryLimitBytes =
-        Math.max(
-            MINIMUM_MEMORY_LIMIT_BYTES,
-            targetFileSizeBytes + Math.min(targetFileSizeBytes, Integer.MAX_VALUE) / 2);
-    encodeResult(engine, sql, spec, targetFileSizeBytes, memoryLimitBytes, sink);
+    encodeResult(engine, sql, spec, targetFileSizeBytes, MEMORY_LIMIT_BYTES, sink);
   }
 
-  /**
-   * When the open files hold more than {@code memoryLimitBytes}, the largest are finished early.
-   */
+  /** Encodes within this writer's share of {@code memoryLimitBytes}. */
   static void encodeResult(
       Engine engine,
       String sql,
@@ -95,6 +93,7 @@ public final class ResultWriter {
       throw StagewriteException.ofInvalidInput(
           "The target file size is %d bytes; expected a positive size", targetFileSizeBytes);
     }
+    WRITER_COUNT.incrementAndGet();
     try (ResultStream result = new ResultStream(engine, sql);
         PageScratch scratch = PageScratch.acquireScratch()) {
       ResultWriter writer =
@@ -102,6 +101,8 @@ public final class ResultWriter {
               spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);
       result.readChunks(writer::writeChunk);
       List.copyOf(writer.openFiles.keySet()).forEach(writer::finishFile);
+    } finally {
+      WRITER_COUNT.decrementAndGet();
     }
   }
 
@@ -119,8 +120,9 @@ public final class ResultWriter {
         rows = Entries.ofRange(firstRow, count);
       }
       partitioner.splitRows(rows, this::writeRows);
-      if (retainedBytes > memoryLimitBytes) {
-        finishLargestFiles();
+      long shareBytes = memoryLimitBytes / WRITER_COUNT.get();
+      if (retainedBytes > shareBytes) {
+        reduceMemory(shareBytes / 8 * 7);
       }
     }
   }
@@ -137,12 +139,19 @@ public final class ResultWriter {
     }
   }
 
-  private void finishLargestFiles() {
+  /**
+   * Encodes all buffered values, and then finishes the largest files until at most {@code
+   * goalBytes} are retained.
+   */
+  private void reduceMemory(long goalBytes) {
+    openFiles.values().forEach(ParquetFileWriter::releaseBuffers);
+    retainedBytes =
+        openFiles.values().stream().mapToLong(ParquetFileWriter::getRetainedBytes).sum();
     List<List<@Nullable Object>> partitions = new ArrayList<>(openFiles.keySet());
     partitions.sort(
         Comparator.comparingLong(
             partition -> -requireNonNull(openFiles.get(partition)).getRetainedBytes()));
-    for (int index = 0; retainedBytes > memoryLimitBytes / 4 * 3; index++) {
+    for (int index = 0; retainedBytes > goalBytes; index++) {
       finishFile(partitions.get(index));
     }
   }

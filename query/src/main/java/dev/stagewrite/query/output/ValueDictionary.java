@@ -138,5 +138,7 @@ final class ValueDictionary {
     return (int) (((word ^ word >>> 32) * MULTIPLIER) >>> 40);
   }
 
-  private static int hashString(long first, long second) { return hashNumber(first + Long.rotateLeft(second, 11)); }
+  private static int hashString(long first, long second) {
+    return hashNumber(first + Long.rotateLeft(second, 11));
+  }
 }

@@ -214,7 +214,7 @@ class ResultWriterTest {
         sql,
         fixture.startSpec(sql).bucket("v", 8).build(),
         1 << 30,
-        500_000,
+        200_000,
         files::add);
     assertThat(files).hasSizeGreaterThan(16);
     fixture.assertSameRows(files, sql);

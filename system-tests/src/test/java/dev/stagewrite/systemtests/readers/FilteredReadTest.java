@@ -97,7 +97,8 @@ class FilteredReadTest {
                             + " AS v FROM unnest(["
                             + values
                             + ", NULL]) WITH ORDINALITY t(v, n)";
-                    boolean isRefusedAtSubmit = type.equals("UUID") && transform.equals("identity");
+                    boolean isRefusedAtSubmit =
+                        type.matches("UUID|FLOAT|DOUBLE") && transform.equals("identity");
                     if (!isRefusedAtSubmit
                         && Transforms.fromString(transform)
                             .canTransform(OutputTypes.toSchema(engine, sql).findType("v"))) {
@@ -113,7 +114,7 @@ class FilteredReadTest {
                     }
                   }));
     }
-    assertThat(TABLES).hasSize(59);
+    assertThat(TABLES).hasSize(57);
   }
 
   @Test
@@ -129,15 +130,9 @@ class FilteredReadTest {
       InternalRecordWrapper wrapper = new InternalRecordWrapper(iceberg.schema().asStruct());
       List<Record> rows = TestTable.readRecords(iceberg, Expressions.alwaysTrue());
       assertThat(rows).as(table.name()).hasSizeGreaterThan(3);
-      for (Expression candidate :
+      for (Expression filter :
           listFilters(rows.stream().map(row -> wrapper.wrap(row).get(1, Object.class)).toList())) {
-        // Iceberg Java's row filter orders NaN above every number, but its manifest filter does
-        // not, whoever wrote the table.
-        Expression filter =
-            table.name().matches("(FLOAT|DOUBLE) by identity")
-                    && candidate.op() == Expression.Operation.AND
-                ? Expressions.and(candidate, Expressions.notNaN("v"))
-                : candidate;
+
         Evaluator evaluator = new Evaluator(iceberg.schema().asStruct(), filter);
         assertions
             .assertThat(TestTable.readRecords(iceberg, filter))
