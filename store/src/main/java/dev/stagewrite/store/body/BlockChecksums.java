@@ -2,7 +2,6 @@ package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -20,11 +19,6 @@ final class BlockChecksums {
     return body.sizeBytes() + Integer.BYTES * ((body.sizeBytes() + BLOCK_BYTES - 1) / BLOCK_BYTES);
   }
 
-  /** Returns a view of the bytes of {@code data}; the public API of Vert.x would copy them. */
-  static ByteBuffer viewBytes(Buffer data) {
-    return ((BufferInternal) data).getByteBuf().nioBuffer();
-  }
-
   void addData(ByteBuffer data) {
     int end = data.limit();
     while (data.position() < end) {
@@ -37,11 +31,11 @@ final class BlockChecksums {
     }
   }
 
-  Buffer finishTrailer() {
+  ByteBuffer finishTrailer() {
     if (blockFillBytes > 0) {
       endBlock();
     }
-    return trailer;
+    return ByteBuffers.viewBytes(trailer);
   }
 
   private void endBlock() {

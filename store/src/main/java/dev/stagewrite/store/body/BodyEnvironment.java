@@ -17,4 +17,5 @@ public record BodyEnvironment(
     DataDirectory directory,
     PeerClient client,
     WorkerExecutor readExecutor,
-    WorkerExecutor writeExecutor) {}
+    WorkerExecutor writeExecutor,
+    ChunkPool chunkPool) {}

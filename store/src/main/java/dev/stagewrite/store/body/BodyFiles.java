@@ -2,9 +2,7 @@ package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.BodyId;
-import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** This node's copies of the bodies of one group. Methods block unless they say otherwise. */
 public final class BodyFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(BodyFiles.class);
+  // Small enough to stay in the CPU cache between the read and the checksum.
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(4 * BlockChecksums.BLOCK_BYTES));
   private final Path directory;
@@ -38,13 +37,6 @@ public final class BodyFiles {
     partialDirectory = groupDirectory.resolve("partial-bodies");
     DurableFiles.deleteTree(partialDirectory);
     Files.createDirectories(partialDirectory);
-  }
-
-  /**
-   * Returns this thread's cleared direct buffer, which is small enough to stay in the CPU cache.
-   */
-  static ByteBuffer getTransferBuffer() {
-    return TRANSFER_BUFFER.get().clear();
   }
 
   /** Registers a new file name for a copy in progress. Does not block. */
@@ -98,7 +90,7 @@ public final class BodyFiles {
   Buffer readRange(BodyRange range) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(range.length()));
     openRange(range, content::put).close();
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(content.array()));
+    return ByteBuffers.wrapBytes(content.flip());
   }
 
   private FileChannel openRange(BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
@@ -131,7 +123,7 @@ public final class BodyFiles {
     long alignedEnd = Math.min(range.body().sizeBytes(), endBlock * BlockChecksums.BLOCK_BYTES);
     BlockChecksums checksums = new BlockChecksums();
     for (long position = firstBlock * BlockChecksums.BLOCK_BYTES; position < alignedEnd; ) {
-      ByteBuffer buffer = getTransferBuffer();
+      ByteBuffer buffer = TRANSFER_BUFFER.get().clear();
       int length = (int) Math.min(buffer.capacity(), alignedEnd - position);
       readFully(channel, buffer.limit(length), position);
       checksums.addData(buffer);
@@ -144,7 +136,7 @@ public final class BodyFiles {
     ByteBuffer expected =
         ByteBuffer.allocate(Math.toIntExact((endBlock - firstBlock) * Integer.BYTES));
     readFully(channel, expected, range.body().sizeBytes() + firstBlock * Integer.BYTES);
-    int mismatch = expected.mismatch(BlockChecksums.viewBytes(checksums.finishTrailer()));
+    int mismatch = expected.mismatch(checksums.finishTrailer());
     if (mismatch >= 0) {
       throw new IOException(
           "checksum mismatch in block " + (firstBlock + mismatch / Integer.BYTES));

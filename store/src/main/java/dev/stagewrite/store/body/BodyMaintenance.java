@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -193,10 +192,10 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
                     .readSegment(segment)
                     .onSuccess(content::complete)
                     .onFailure(content::completeExceptionally));
-        checksums.addData(BlockChecksums.viewBytes(content.get()));
-        file.writeBuffers(List.of(content.get()));
+        checksums.addData(ByteBuffers.viewBytes(content.get()));
+        file.writeBytes(ByteBuffers.viewBytes(content.get()));
       }
-      file.writeBuffers(List.of(checksums.finishTrailer()));
+      file.writeBytes(checksums.finishTrailer());
       file.publishFile();
     }
   }

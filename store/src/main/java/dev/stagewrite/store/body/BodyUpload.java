@@ -6,6 +6,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * that created it.
  */
 public final class BodyUpload {
-  /** Groups of buffers that a replica may have outstanding. */
-  private static final int WINDOW_GROUP_COUNT = 6;
 
   private static final long TICK_MILLIS = 50;
 
@@ -40,10 +39,6 @@ public final class BodyUpload {
       this.nodeIndex = nodeIndex;
       this.sink = sink;
     }
-
-    boolean hasCapacity() {
-      return outstandingCount < WINDOW_GROUP_COUNT;
-    }
   }
 
   private final Vertx vertx;
@@ -51,7 +46,8 @@ public final class BodyUpload {
   private final List<Target> targets = new ArrayList<>();
   private final int majority;
   private final BlockChecksums checksums = new BlockChecksums();
-  private final BufferCoalescer coalescer = new BufferCoalescer();
+  private final ChunkPool chunkPool;
+  private final ChunkWriter chunks;
   private final Promise<Void> result = Promise.promise();
   private final List<StoreException> failures = new ArrayList<>();
   private final long timerId;
@@ -60,8 +56,10 @@ public final class BodyUpload {
   private int lagTicks;
   private int stallTicks;
 
-  BodyUpload(Vertx vertx, Map<Integer, BodySink> sinks, SlowNodes slowNodes) {
-    this.vertx = vertx;
+  BodyUpload(BodyEnvironment environment, Map<Integer, BodySink> sinks, SlowNodes slowNodes) {
+    vertx = environment.vertx();
+    chunkPool = environment.chunkPool();
+    chunks = new ChunkWriter(chunkPool, this::sendChunk);
     this.slowNodes = slowNodes;
     sinks.forEach((nodeIndex, sink) -> targets.add(new Target(nodeIndex, sink)));
     majority = targets.size() / 2 + 1;
@@ -73,10 +71,8 @@ public final class BodyUpload {
     if (result.future().isComplete()) {
       return result.future();
     }
-    checksums.addData(BlockChecksums.viewBytes(data));
-    if (coalescer.addBuffer(data)) {
-      sendBuffers();
-    }
+    checksums.addData(ByteBuffers.viewBytes(data));
+    chunks.writeBytes(ByteBuffers.viewBytes(data));
     return capacity == null
         ? (result.future().failed() ? result.future() : Future.succeededFuture())
         : capacity.future();
@@ -86,8 +82,8 @@ public final class BodyUpload {
   public Future<Void> finishUpload() {
     finishing = true;
     lagTicks = 0;
-    coalescer.addBuffer(checksums.finishTrailer());
-    sendBuffers();
+    chunks.writeBytes(checksums.finishTrailer());
+    chunks.flushChunk();
     for (Target target : List.copyOf(targets)) {
       target
           .sink
@@ -107,22 +103,28 @@ public final class BodyUpload {
     failUpload(Failures.createUnavailable("the upload was aborted"));
   }
 
-  private void sendBuffers() {
-    List<Buffer> buffers = coalescer.takeBuffers();
+  private Future<?> sendChunk(ByteBuffer chunk) {
+    List<Future<Void>> writes = new ArrayList<>();
     for (Target target : List.copyOf(targets)) {
       target.outstandingCount++;
-      target
-          .sink
-          .writeBuffers(buffers)
-          .onSuccess(
-              unused -> {
-                target.outstandingCount--;
-                stallTicks = 0;
-                updateState();
-              })
-          .onFailure(failure -> dropTarget(target, failure));
+      writes.add(
+          target
+              .sink
+              .writeChunk(chunk.duplicate())
+              .onSuccess(
+                  unused -> {
+                    target.outstandingCount--;
+                    stallTicks = 0;
+                    updateState();
+                  })
+              .onFailure(failure -> dropTarget(target, failure)));
     }
     updateState();
+    return Future.join(writes);
+  }
+
+  private boolean hasCapacity(Target target) {
+    return target.outstandingCount < chunkPool.getWindowChunkCount();
   }
 
   private void updateState() {
@@ -132,7 +134,7 @@ public final class BodyUpload {
     if (countTargets(target -> !target.durable) == 0) {
       vertx.cancelTimer(timerId);
     }
-    boolean blocked = !finishing && countTargets(target -> !target.hasCapacity()) > 0;
+    boolean blocked = !finishing && countTargets(target -> !hasCapacity(target)) > 0;
     Promise<Void> waiting = capacity;
     if (blocked && waiting == null) {
       capacity = Promise.promise();
@@ -143,7 +145,9 @@ public final class BodyUpload {
   }
 
   private void checkProgress() {
-    Predicate<Target> isCurrent = finishing ? target -> target.durable : Target::hasCapacity;
+    // The window may have grown.
+    updateState();
+    Predicate<Target> isCurrent = finishing ? target -> target.durable : this::hasCapacity;
     if (countTargets(isCurrent) < majority) {
       if (++stallTicks >= STALL_LIMIT_TICKS) {
         failUpload(

@@ -34,7 +34,7 @@ public final class GroupBodies {
 
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long READ_TIMEOUT_MILLIS = 20_000;
-  private static final int RECEIVE_WINDOW_GROUP_COUNT = 4;
+
   private final BodyEnvironment environment;
   private final int groupIndex;
   private final @Nullable BodyFiles files;
@@ -62,36 +62,43 @@ public final class GroupBodies {
               ? new LocalSink(environment, requireNonNull(files), body)
               : new RemoteSink(environment.client(), member, groupIndex, body));
     }
-    return new BodyUpload(environment.vertx(), sinks, slowNodes);
+    return new BodyUpload(environment, sinks, slowNodes);
   }
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
     BodySink sink = new LocalSink(environment, requireNonNull(files), body);
-    BufferCoalescer coalescer = new BufferCoalescer();
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
+    ChunkWriter chunks =
+        new ChunkWriter(
+            environment.chunkPool(),
+            chunk -> {
+              if (outstandingCount.incrementAndGet()
+                  >= environment.chunkPool().getWindowChunkCount()) {
+                request.pause();
+              }
+              return sink.writeChunk(chunk)
+                  .onFailure(result::tryFail)
+                  .onComplete(
+                      unused -> {
+                        if (outstandingCount.decrementAndGet()
+                            < environment.chunkPool().getWindowChunkCount()) {
+                          request.resume();
+                        }
+                      });
+            });
     request.handler(
         data -> {
-          if (!result.future().isComplete() && coalescer.addBuffer(data)) {
-            if (outstandingCount.incrementAndGet() == RECEIVE_WINDOW_GROUP_COUNT) {
-              request.pause();
-            }
-            sink.writeBuffers(coalescer.takeBuffers())
-                .onFailure(result::tryFail)
-                .onComplete(
-                    unused -> {
-                      if (outstandingCount.getAndDecrement() == RECEIVE_WINDOW_GROUP_COUNT) {
-                        request.resume();
-                      }
-                    });
+          if (!result.future().isComplete()) {
+            chunks.writeBytes(ByteBuffers.viewBytes(data));
           }
         });
     request
         .end()
         .compose(
             unused -> {
-              sink.writeBuffers(coalescer.takeBuffers());
+              chunks.flushChunk();
               return sink.finishFile();
             })
         .onSuccess(result::tryComplete)

@@ -3,9 +3,8 @@ package dev.stagewrite.store.body;
 import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
 
 /** Writes a body to this node's disk on worker threads. */
 final class LocalSink implements BodySink {
@@ -28,8 +27,8 @@ final class LocalSink implements BodySink {
   }
 
   @Override
-  public Future<Void> writeBuffers(List<Buffer> buffers) {
-    return addStep(open -> open.writeBuffers(buffers));
+  public Future<Void> writeChunk(ByteBuffer chunk) {
+    return addStep(open -> open.writeBytes(chunk));
   }
 
   @Override

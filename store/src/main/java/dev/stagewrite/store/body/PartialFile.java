@@ -2,13 +2,11 @@ package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.state.BodyId;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 
 /**
  * A copy of a body that is being written. Methods block. Closing it deletes the file unless it was
@@ -38,31 +36,14 @@ final class PartialFile implements AutoCloseable {
     }
   }
 
-  void writeBuffers(List<Buffer> buffers) throws IOException {
-    ByteBuffer transfer = BodyFiles.getTransferBuffer();
-    for (Buffer buffer : buffers) {
-      ByteBuffer source = BlockChecksums.viewBytes(buffer);
-      int end = source.limit();
-      while (source.position() < end) {
-        transfer.put(source.limit(Math.min(end, source.position() + transfer.remaining())));
-        if (!transfer.hasRemaining()) {
-          drainBuffer(transfer);
-        }
-      }
+  void writeBytes(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      writtenBytes += channel.write(source);
     }
-    drainBuffer(transfer);
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
       syncedBytes = writtenBytes;
     }
-  }
-
-  private void drainBuffer(ByteBuffer transfer) throws IOException {
-    transfer.flip();
-    while (transfer.hasRemaining()) {
-      writtenBytes += channel.write(transfer);
-    }
-    transfer.clear();
   }
 
   void publishFile() throws IOException {

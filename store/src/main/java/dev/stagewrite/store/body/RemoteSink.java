@@ -7,7 +7,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
-import java.util.List;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /** Streams a body to another node. */
@@ -31,8 +31,8 @@ final class RemoteSink implements BodySink {
   }
 
   @Override
-  public Future<Void> writeBuffers(List<Buffer> buffers) {
-    return addStep(open -> Future.all(buffers.stream().map(open::write).toList()));
+  public Future<Void> writeChunk(ByteBuffer chunk) {
+    return addStep(open -> open.write(ByteBuffers.wrapBytes(chunk)));
   }
 
   @Override

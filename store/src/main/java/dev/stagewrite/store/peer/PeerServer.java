@@ -17,7 +17,7 @@ import java.util.Objects;
 
 /** Authenticates the requests of other nodes and passes them to a handler. */
 public final class PeerServer {
-  static final int MAXIMUM_CHUNK_BYTES = 256 * 1024;
+  static final int MAXIMUM_CHUNK_BYTES = 512 * 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
   /** Serves authenticated requests. */
@@ -77,7 +77,8 @@ public final class PeerServer {
         .mapEmpty();
   }
 
-  static void configureConnection(HttpConnection connection) {
+  /** Prepares a connection for large bodies. */
+  public static void configureConnection(HttpConnection connection) {
     // Netty reads at most 64 KiB per system call by default.
     ((ConnectionBase) connection)
         .channel()

@@ -1,0 +1,19 @@
+package dev.stagewrite.store.body;
+
+import io.netty.buffer.Unpooled;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
+
+/** Converts between Vert.x and NIO buffers without the copy that the public API of Vert.x makes. */
+final class ByteBuffers {
+  private ByteBuffers() {}
+
+  static ByteBuffer viewBytes(Buffer data) {
+    return ((BufferInternal) data).getByteBuf().nioBuffer();
+  }
+
+  static Buffer wrapBytes(ByteBuffer data) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(data));
+  }
+}
