@@ -15,14 +15,15 @@ import java.util.stream.Stream;
  *
  * @param variables the environment variables with which nodes and clients reach the cluster
  */
-record ClusterDescription(int formatVersion, List<Node> nodes, Map<String, String> variables) {
+public record ClusterDescription(
+    int formatVersion, List<Node> nodes, Map<String, String> variables) {
   static final int FORMAT_VERSION = 1;
   private static final String HOST = "127.0.0.1";
   // The S3 port, the peer port and the port after it.
   private static final int PORTS_PER_STORE = 3;
 
   /** Lays out a new cluster below {@code root}, on free ports and with random credentials. */
-  static ClusterDescription create(Path root, ClusterSize size) {
+  public static ClusterDescription create(Path root, ClusterSize size) {
     int storePort =
         Ports.findFreeRange(
             size.storeCount() * PORTS_PER_STORE + size.coordinatorCount() + size.workerCount());

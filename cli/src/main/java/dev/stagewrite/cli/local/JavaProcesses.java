@@ -9,7 +9,7 @@ import java.util.Map;
 /** Runs Stagewrite commands as child processes of this JVM. */
 public final class JavaProcesses {
   private static final List<String> INHERITED_OPTION_PREFIXES =
-      List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Djava.library.path=", "-Dstagewrite.native");
+      List.of("-XX:SharedArchiveFile=", "-Xlog:");
 
   private JavaProcesses() {}
 
@@ -20,6 +20,15 @@ public final class JavaProcesses {
    */
   public static ProcessBuilder prepareCommand(
       List<String> jvmOptions, List<String> arguments, Map<String, String> variables) {
+    return prepareJvm(jvmOptions, "dev.stagewrite.cli.Main", arguments, variables);
+  }
+
+  /** Prepares a JVM for {@code mainClass}, as {@link #prepareCommand} does. */
+  public static ProcessBuilder prepareJvm(
+      List<String> jvmOptions,
+      String mainClass,
+      List<String> arguments,
+      Map<String, String> variables) {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -27,8 +36,7 @@ public final class JavaProcesses {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith))
         .forEach(command::add);
-    command.addAll(
-        List.of("-XX:+ExitOnOutOfMemoryError", "-Dfile.encoding=UTF-8", "dev.stagewrite.cli.Main"));
+    command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-Dfile.encoding=UTF-8", mainClass));
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder
