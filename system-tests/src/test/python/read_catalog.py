@@ -6,7 +6,6 @@ import sys
 
 import polars
 from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import ForbiddenError
 
 
 def read_catalog(uri: str, name: str) -> dict[str, object]:
@@ -30,7 +29,7 @@ def read_catalog(uri: str, name: str) -> dict[str, object]:
     try:
         catalog.drop_table(name)
         is_read_only = False
-    except ForbiddenError:
+    except NotImplementedError:
         is_read_only = True
     return {
         "tables": [

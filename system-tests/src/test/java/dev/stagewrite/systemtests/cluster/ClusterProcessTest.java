@@ -1,5 +1,6 @@
 package dev.stagewrite.systemtests.cluster;
 
+import dev.stagewrite.cli.local.JavaProcesses;
 import org.junit.jupiter.api.AfterAll;
 import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeAll;
