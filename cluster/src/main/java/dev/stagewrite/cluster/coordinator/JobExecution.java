@@ -63,7 +63,7 @@ final class JobExecution implements JobListener {
     this.schedule =
         new JobSchedule(
             new PlanKey(entry.key(), planId),
-            committer.getMissingIndexes(),
+            BatchInputCache.of(job), committer.getMissingIndexes(),
             job.getPlan().intermediateBatchCount(),
             dispatchLimit,
             entry.faults(),

@@ -31,6 +31,7 @@ public final class JobSchedule {
   private static final long PROCESS_START_NANOS = TimeUnit.SECONDS.toNanos(30);
   final PlanKey plan;
   final JobListener listener;
+final BatchInputs inputs;
   final BatchTimings timings = new BatchTimings();
   final FailureTracker failures = new FailureTracker();
 
@@ -60,13 +61,12 @@ public final class JobSchedule {
    *     -1 for a new job
    */
   public JobSchedule(
-      PlanKey plan,
-      BitSet missingIndexes,
+      PlanKey plan, BatchInputs inputs, BitSet missingIndexes,
       int intermediateBatchCount,
       int dispatchLimit,
       InjectedFaults faults,
       JobListener listener) {
-    this.plan = plan;
+    this.plan = plan; this.inputs = inputs;
     this.missingIndexes = missingIndexes;
     this.intermediateBatchCount = intermediateBatchCount;
     this.faults = faults;
@@ -91,7 +91,7 @@ public final class JobSchedule {
       return injectedQueue.remove();
     }
     for (int index = missingIndexes.nextSetBit(cursor);
-        index >= 0 && isRunnable(index);
+        index >= 0 && isRunnable(index) && inputs.prepareInput(index);
         index = missingIndexes.nextSetBit(cursor)) {
       cursor = index + 1;
       if (needsAttempt(index)) {

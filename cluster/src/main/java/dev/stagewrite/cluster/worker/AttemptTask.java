@@ -1,5 +1,9 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.core.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
@@ -86,7 +90,7 @@ final class AttemptTask {
         listener.accept(new WorkerMessage.Report(assignment.id(), staged.get(), null, true));
         return;
       }
-      try (Batch batch = entry.loadRunner().createBatch(assignment.batchIndex())) {
+      try (Batch batch = createBatch(entry.loadRunner())) {
         staged =
             assignment.kind() == Assignment.Kind.ISOLATED
                 ? runIsolated(job, batch)
@@ -99,7 +103,12 @@ final class AttemptTask {
     }
   }
 
-  private Optional<Fragment> runBatch(Job job, Batch batch) {
+  private Batch createBatch(BatchRunner runner) {
+String input = assignment.input();
+return input == null ? runner.createBatch(assignment.batchIndex()) : runner.createBatch(assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
+}
+
+private Optional<Fragment> runBatch(Job job, Batch batch) {
     setCancelAction(batch::cancel);
     batch.fetchInput();
     int uploadShare = computeResult(batch);

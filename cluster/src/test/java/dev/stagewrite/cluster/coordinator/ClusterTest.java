@@ -335,6 +335,17 @@ void batchThatCrashesEveryProcessFailsItsJobAndSparesTheWorker() {
   assertThat(startJob(JobSubmission.of(cluster.createRequest("other", 2))).join().rowCount()).isEqualTo(20);
 }
 
+@Test
+void sendsInputsOfLargePlanWithTheirAssignments() {
+  QueryRequest request = cluster.createRequest("result", 1100);
+  cluster.startCoordinator();
+  Set<String> readChunks = ConcurrentHashMap.newKeySet();
+  cluster.startWorker(2, cluster.getEndpoints(), (operation, location) -> { if (location.getName().startsWith("batches-")) { readChunks.add(location.getName()); } });
+  startJob(JobSubmission.of(request)).join();
+  assertThat(readChunks).isEmpty();
+  cluster.assertAllRowsOnce("result", 1100);
+}
+
 @Test void overtakesDelayedAttempt() {
     cluster.startCoordinator();
     Worker worker = cluster.startWorker(2);

@@ -99,8 +99,7 @@ class SchedulerTest {
     missingIndexes.set(0, batchCount);
     JobSchedule job =
         new JobSchedule(
-            createPlanKey(jobId),
-            missingIndexes,
+            createPlanKey(jobId), BatchInputs.NONE, missingIndexes,
             intermediateBatchCount,
             -1,
             faults,
@@ -267,7 +266,7 @@ class SchedulerTest {
   void adoptsAttemptsThatPredecessorAssigned() {
     FakeWorker worker =
         new FakeWorker(
-            4, new Assignment(1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0));
+            4, new Assignment(1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0, null));
     addJob(3);
     assertThat(worker.getIndexes()).containsExactly(1, 0, 2);
     worker.stageOldest(10);
