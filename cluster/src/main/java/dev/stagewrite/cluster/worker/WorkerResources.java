@@ -19,8 +19,9 @@ record WorkerResources(
     Semaphore uploadMegabytes) {
   private static final int UPLOAD_MEGABYTES_PER_SLOT = 128;
 
-  /** Limits a slot to 32 concurrent uploads of tiny results. */
-  private static final int MINIMUM_UPLOAD_MEGABYTES = 4;
+  private static final int HEAP_DIVISOR = 4;
+
+/** Limits the number of concurrent uploads of tiny results, each of which has a thread. */ private static final int MINIMUM_UPLOAD_MEGABYTES = 2;
 
   static WorkerResources of(
       Environment environment, WorkerSettings settings, Path scratchDirectory) {
@@ -29,14 +30,19 @@ record WorkerResources(
         scratchDirectory,
         new RunnerCache(environment, scratchDirectory, settings.slotMemoryBytes()),
         new Semaphore(settings.slotCount(), true),
-        new Semaphore(settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT, true));
+        new Semaphore(getUploadCapacity(settings), true));
   }
 
-  /** Returns the permits of {@code uploadMegabytes} that a result takes. */
+  /** Results are on the heap, where the running encoders need most of the space. */
+private static int getUploadCapacity(WorkerSettings settings) {
+ return (int) Math.min((long) settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1_000_000);
+}
+
+/** Returns the permits of {@code uploadMegabytes} that a result takes. */
   int getUploadShare(long sizeBytes) {
     return (int)
         Math.min(
-            (long) settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT,
+            getUploadCapacity(settings),
             Math.max(MINIMUM_UPLOAD_MEGABYTES, sizeBytes / 1_000_000));
   }
 }
