@@ -1,5 +1,8 @@
 package dev.stagewrite.benchmarks;
 
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.benchmarks.protocol.SimulatedStore;
+import dev.stagewrite.benchmarks.protocol.SyntheticJob;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.Callable;
@@ -35,8 +38,10 @@ import java.lang.management.ManagementFactory;
 /** Runs a real coordinator with simulated workers that finish each batch at once, on a simulated store, and measures its rate and its heap. */
 @Command(name = "coordinator-scale", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: JAVA_TOOL_OPTIONS=-Xmx1g bin/benchmark coordinator-scale")
 public final class CoordinatorScaleBenchmark implements Callable<Integer> {
-  /** The store has S3's latency only for this many final batches and the commit, which shortens the run. */
-  private static final int FINAL_BATCH_COUNT = 50_000;
+  /** Only these final batches and the commit have S3's latency, and arrive at a limited rate; the others run as fast as they can. */ private static final int FINAL_BATCH_COUNT = 40_000;
+
+/** With four threads this gives 4,000 batches/s, six times the rate of 6,000 real slots. */ private static final Duration FINAL_BATCH_TIME = Duration.ofMillis(1);
+
   private static final int WORKER_THREAD_COUNT = 4;
 
   @Option(names = "--batches", description = "Batches of one file with statistics for 14 columns.")
@@ -81,13 +86,17 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
         .mapToLong(pool -> (pool.isUsageThresholdSupported() ? pool.getUsage() : pool.getCollectionUsage()).getUsed()).sum();
   }
 
-  /** Connects a worker that answers each message with the records of its assignments. */
+  private static Fragment finishBatch(Job job, int batchIndex) {
+if (batchIndex >= job.getPlan().batchCount() - FINAL_BATCH_COUNT) { Sleeper.SYSTEM.sleep(FINAL_BATCH_TIME); }
+return SyntheticJob.createFragment(job, batchIndex); }
+
+/** Connects a worker that answers each message with the records of its assignments. */
   private static void connectWorker(Coordinator coordinator, Job job, Executor thread) {
     CompletableFuture<MessageEndpoint.Receiver<WorkerMessage>> connection = new CompletableFuture<>();
     AtomicBoolean isRegistered = new AtomicBoolean();
     connection.complete(coordinator.acceptConnection(message -> thread.execute(() -> connection.join().receiveMessage(new WorkerMessage(message.epoch(),
         isRegistered.getAndSet(true) ? null : new WorkerMessage.Registration("worker", 1, List.of(), List.of()),
         message.assignments().stream().map(assignment -> new WorkerMessage.Computed(assignment.id(), 160_000_000, TimeUnit.SECONDS.toNanos(1), 0)).toList(),
-        message.assignments().stream().map(assignment -> new WorkerMessage.Report(assignment.id(), SyntheticJob.createFragment(job, assignment.batchIndex()), null, false)).toList(), false)))));
+        message.assignments().stream().map(assignment -> new WorkerMessage.Report(assignment.id(), finishBatch(job, assignment.batchIndex()), null, false)).toList(), false)))));
   }
 }
