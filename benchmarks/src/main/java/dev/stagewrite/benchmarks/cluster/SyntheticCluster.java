@@ -47,6 +47,8 @@ public final class SyntheticCluster implements AutoCloseable {
   public SyntheticCluster(ClusterSize size) throws IOException {
     cluster = LocalCluster.start(directory.resolve("cluster"), size);
     environment = Environment.fromVariables(cluster.getVariables());
+// An interrupted benchmark must not leave its processes running.
+Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   public LocalCluster getCluster() { return cluster; }
@@ -120,7 +122,7 @@ private static String computeChecksum(List<Path> files, String sql) throws SQLEx
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     cluster.close();
     Engine.deleteRecursively(directory);
   }
