@@ -1,46 +1,60 @@
 package dev.stagewrite.benchmarks;
 
-import dev.stagewrite.core.job.Fragment;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.benchmarks.protocol.SimulatedStore;
 import dev.stagewrite.benchmarks.protocol.SyntheticJob;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.util.concurrent.CompletableFuture;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
-import java.time.Duration;
-import dev.stagewrite.core.table.Environment;
-import java.util.concurrent.Executor;
+import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
-import picocli.CommandLine.Option;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.core.job.SchemaAssigner;
-import dev.stagewrite.core.Sleeper;
-import java.util.stream.Stream;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import dev.stagewrite.cluster.messages.WorkerMessage;
-import dev.stagewrite.core.job.WriteMode;
-import static java.util.Objects.requireNonNull;
-import java.lang.management.ManagementFactory;
-/** Runs a real coordinator with simulated workers that finish each batch at once, on a simulated store, and measures its rate and its heap. */
-@Command(name = "coordinator-scale", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: JAVA_TOOL_OPTIONS=-Xmx1g bin/benchmark coordinator-scale")
-public final class CoordinatorScaleBenchmark implements Callable<Integer> {
-  /** Only these final batches and the commit have S3's latency, and arrive at a limited rate; the others run as fast as they can. */ private static final int FINAL_BATCH_COUNT = 40_000;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-/** With four threads this gives 4,000 batches/s, six times the rate of 6,000 real slots. */ private static final Duration FINAL_BATCH_TIME = Duration.ofMillis(1);
+/**
+ * Runs a real coordinator with simulated workers that finish each batch at once, on a simulated
+ * store, and measures its rate and its heap.
+ */
+@Command(
+    name = "coordinator-scale",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: JAVA_TOOL_OPTIONS=-Xmx1g bin/benchmark coordinator-scale")
+public final class CoordinatorScaleBenchmark implements Callable<Integer> {
+  /**
+   * Only these final batches and the commit have S3's latency, and arrive at a limited rate; the
+   * others run as fast as they can.
+   */
+  private static final int FINAL_BATCH_COUNT = 40_000;
+
+  /** With four threads this gives 4,000 batches/s, six times the rate of 6,000 real slots. */
+  private static final Duration FINAL_BATCH_TIME = Duration.ofMillis(1);
 
   private static final int WORKER_THREAD_COUNT = 4;
 
@@ -51,7 +65,9 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
   private int workerCount = 6000;
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new CoordinatorScaleBenchmark()).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new CoordinatorScaleBenchmark()).execute(arguments));
+  }
 
   @Override
   public Integer call() {
@@ -60,43 +76,117 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
     Environment environment = Environment.of(store);
     Table table = Table.at(environment, SyntheticJob.LOCATION);
     QueryRequest request = QueryRequest.of("scale", SyntheticJob.LOCATION, "SELECT 1", Map.of());
-    Job job = requireNonNull(new JobOpener(table).openJob(request.jobId(), request.toOptions(), head ->
-        JobDefinition.of(WriteMode.OVERWRITE, SchemaAssigner.assignDefinition(SyntheticJob.SCHEMA, List.of(), WriteMode.OVERWRITE, head), batchCount)).job());
-    try (Coordinator coordinator = new Coordinator(environment, Location.parse("s3://warehouse/_cluster"), "coordinator")) {
+    Job job =
+        requireNonNull(
+            new JobOpener(table)
+                .openJob(
+                    request.jobId(),
+                    request.toOptions(),
+                    head ->
+                        JobDefinition.of(
+                            WriteMode.OVERWRITE,
+                            SchemaAssigner.assignDefinition(
+                                SyntheticJob.SCHEMA, List.of(), WriteMode.OVERWRITE, head),
+                            batchCount))
+                .job());
+    try (Coordinator coordinator =
+        new Coordinator(environment, Location.parse("s3://warehouse/_cluster"), "coordinator")) {
       coordinator.startElection();
-      while (!coordinator.isActive()) { Sleeper.SYSTEM.sleep(Duration.ofMillis(10)); }
-      List<Executor> threads = Stream.generate(() -> ThreadPools.createBoundedExecutor("worker", 1)).limit(WORKER_THREAD_COUNT).toList();
-      for (int index = 0; index < workerCount; index++) { connectWorker(coordinator, job, threads.get(index % WORKER_THREAD_COUNT)); }
+      while (!coordinator.isActive()) {
+        Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
+      }
+      List<Executor> threads =
+          Stream.generate(() -> ThreadPools.createBoundedExecutor("worker", 1))
+              .limit(WORKER_THREAD_COUNT)
+              .toList();
+      for (int index = 0; index < workerCount; index++) {
+        connectWorker(coordinator, job, threads.get(index % WORKER_THREAD_COUNT));
+      }
       long startNanos = System.nanoTime();
       AtomicLong peakHeapBytes = new AtomicLong();
-      JobProgress result = coordinator.runJob(JobSubmission.of(request), progress -> {
-        store.setLatency(progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT ? SimulatedStore.LATENCY : Duration.ZERO);
-        peakHeapBytes.accumulateAndGet(measureHeapAfterCollection(), Math::max);
-      });
+      JobProgress result =
+          coordinator.runJob(
+              JobSubmission.of(request),
+              progress -> {
+                store.setLatency(
+                    progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT
+                        ? SimulatedStore.LATENCY
+                        : Duration.ZERO);
+                peakHeapBytes.accumulateAndGet(measureHeapAfterCollection(), Math::max);
+              });
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       SyntheticJob.checkTable(table, batchCount);
-      System.out.printf(Locale.ROOT, "batches=%d, slots=%d, wall=%.1f s, %.0f batches/s, commit=%.0f ms, heap after a collection at most %d MB of %d MB%n",
-          batchCount, workerCount, seconds, batchCount / seconds, result.commitLatencyMillis(), peakHeapBytes.get() >> 20, Runtime.getRuntime().maxMemory() >> 20);
+      System.out.printf(
+          Locale.ROOT,
+          "batches=%d, slots=%d, wall=%.1f s, %.0f batches/s, commit=%.0f ms, heap after a collection at most %d MB of %d MB%n",
+          batchCount,
+          workerCount,
+          seconds,
+          batchCount / seconds,
+          result.commitLatencyMillis(),
+          peakHeapBytes.get() >> 20,
+          Runtime.getRuntime().maxMemory() >> 20);
     }
     return 0;
   }
 
   private static long measureHeapAfterCollection() {
-    return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == java.lang.management.MemoryType.HEAP && pool.getCollectionUsage() != null)
-        .mapToLong(pool -> (pool.isUsageThresholdSupported() ? pool.getUsage() : pool.getCollectionUsage()).getUsed()).sum();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(
+            pool ->
+                pool.getType() == java.lang.management.MemoryType.HEAP
+                    && pool.getCollectionUsage() != null)
+        .mapToLong(
+            pool ->
+                (pool.isUsageThresholdSupported() ? pool.getUsage() : pool.getCollectionUsage())
+                    .getUsed())
+        .sum();
   }
 
   private static Fragment finishBatch(Job job, int batchIndex) {
-if (batchIndex >= job.getPlan().batchCount() - FINAL_BATCH_COUNT) { Sleeper.SYSTEM.sleep(FINAL_BATCH_TIME); }
-return SyntheticJob.createFragment(job, batchIndex); }
+    if (batchIndex >= job.getPlan().batchCount() - FINAL_BATCH_COUNT) {
+      Sleeper.SYSTEM.sleep(FINAL_BATCH_TIME);
+    }
+    return SyntheticJob.createFragment(job, batchIndex);
+  }
 
-/** Connects a worker that answers each message with the records of its assignments. */
+  /** Connects a worker that answers each message with the records of its assignments. */
   private static void connectWorker(Coordinator coordinator, Job job, Executor thread) {
-    CompletableFuture<MessageEndpoint.Receiver<WorkerMessage>> connection = new CompletableFuture<>();
+    CompletableFuture<MessageEndpoint.Receiver<WorkerMessage>> connection =
+        new CompletableFuture<>();
     AtomicBoolean isRegistered = new AtomicBoolean();
-    connection.complete(coordinator.acceptConnection(message -> thread.execute(() -> connection.join().receiveMessage(new WorkerMessage(message.epoch(),
-        isRegistered.getAndSet(true) ? null : new WorkerMessage.Registration("worker", 1, List.of(), List.of()),
-        message.assignments().stream().map(assignment -> new WorkerMessage.Computed(assignment.id(), 160_000_000, TimeUnit.SECONDS.toNanos(1), 0)).toList(),
-        message.assignments().stream().map(assignment -> new WorkerMessage.Report(assignment.id(), finishBatch(job, assignment.batchIndex()), null, false)).toList(), false)))));
+    connection.complete(
+        coordinator.acceptConnection(
+            message ->
+                thread.execute(
+                    () ->
+                        connection
+                            .join()
+                            .receiveMessage(
+                                new WorkerMessage(
+                                    message.epoch(),
+                                    isRegistered.getAndSet(true)
+                                        ? null
+                                        : new WorkerMessage.Registration(
+                                            "worker", 1, List.of(), List.of()),
+                                    message.assignments().stream()
+                                        .map(
+                                            assignment ->
+                                                new WorkerMessage.Computed(
+                                                    assignment.id(),
+                                                    160_000_000,
+                                                    TimeUnit.SECONDS.toNanos(1),
+                                                    0))
+                                        .toList(),
+                                    message.assignments().stream()
+                                        .map(
+                                            assignment ->
+                                                new WorkerMessage.Report(
+                                                    assignment.id(),
+                                                    finishBatch(job, assignment.batchIndex()),
+                                                    null,
+                                                    false))
+                                        .toList(),
+                                    false)))));
   }
 }

@@ -1,31 +1,39 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Callable;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.time.Duration;
-import java.io.IOException;
+import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.stagewrite.cli.local.LocalCluster;
 import java.util.Locale;
 import java.util.Map;
-import dev.stagewrite.cli.local.Node;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import dev.stagewrite.query.QueryRequest;
-import java.sql.SQLException;
-import dev.stagewrite.core.Sleeper;
-import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
-import java.io.UncheckedIOException;
-/** Measures the wall time that one fault adds to a CPU-bound job. Runs with and without the faults alternate. */
-@Command(name = "fault-overhead", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: bin/benchmark fault-overhead --faults none,slow_worker")
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures the wall time that one fault adds to a CPU-bound job. Runs with and without the faults
+ * alternate.
+ */
+@Command(
+    name = "fault-overhead",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark fault-overhead --faults none,slow_worker")
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
   private static final int WARM_UP_RUN_COUNT = 2;
@@ -54,19 +62,33 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   private int runCount = 3;
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new FaultOverheadBenchmark()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new FaultOverheadBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
 
   @Override
   public Integer call() throws IOException, SQLException {
     try (SyntheticCluster cluster = new SyntheticCluster(new ClusterSize(1, 2, workerCount, 1))) {
       cluster.generateInput(batchCount, 300_000);
-      for (int runIndex = 0; runIndex < WARM_UP_RUN_COUNT; runIndex++) { timeJob(cluster, Fault.NONE); }
+      for (int runIndex = 0; runIndex < WARM_UP_RUN_COUNT; runIndex++) {
+        timeJob(cluster, Fault.NONE);
+      }
       Map<Fault, List<Double>> seconds = new LinkedHashMap<>();
       for (int runIndex = 0; runIndex < runCount; runIndex++) {
-        for (Fault fault : faults) { seconds.computeIfAbsent(fault, unused -> new ArrayList<>()).add(timeJob(cluster, fault)); }
+        for (Fault fault : faults) {
+          seconds.computeIfAbsent(fault, unused -> new ArrayList<>()).add(timeJob(cluster, fault));
+        }
       }
-      seconds.forEach((fault, samples) -> System.out.println(fault + ": " + SyntheticCluster.formatSeconds(samples)));
-      System.out.printf(Locale.ROOT, "The capacity that a slow worker loses adds %.1f%% with any scheduler.%n", 100 * (workerCount / (workerCount - 0.9) - 1));
+      seconds.forEach(
+          (fault, samples) ->
+              System.out.println(fault + ": " + SyntheticCluster.formatSeconds(samples)));
+      System.out.printf(
+          Locale.ROOT,
+          "The capacity that a slow worker loses adds %.1f%% with any scheduler.%n",
+          100 * (workerCount / (workerCount - 0.9) - 1));
     }
     return 0;
   }
@@ -75,17 +97,33 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     LocalCluster nodes = cluster.getCluster();
     QueryRequest request = cluster.createRequest("result", SQL);
     // The loop ends with its standard input, and always leaves the worker running.
-    Process throttle = fault != Fault.SLOW_WORKER ? null : new ProcessBuilder("bash", "-c",
-        "while kill -STOP $0; read -t 0.09; kill -CONT $0; read -t 0.01; (($? > 128)); do :; done", String.valueOf(nodes.getNodes("worker").get(0).pid())).start();
+    Process throttle =
+        fault != Fault.SLOW_WORKER
+            ? null
+            : new ProcessBuilder(
+                    "bash",
+                    "-c",
+                    "while kill -STOP $0; read -t 0.09; kill -CONT $0; read -t 0.01; (($? > 128)); do :; done",
+                    String.valueOf(nodes.getNodes("worker").get(0).pid()))
+                .start();
     AtomicBoolean isInjected = new AtomicBoolean();
     long startNanos = System.nanoTime();
     double wallSeconds;
     try {
-      JobProgress result = cluster.createClient().runJob(JobSubmission.of(request), progress -> {
-        if (progress.stagedBatchCount() > batchCount / 3 && !isInjected.getAndSet(true)) { killNode(nodes, fault); }
-      });
+      JobProgress result =
+          cluster
+              .createClient()
+              .runJob(
+                  JobSubmission.of(request),
+                  progress -> {
+                    if (progress.stagedBatchCount() > batchCount / 3
+                        && !isInjected.getAndSet(true)) {
+                      killNode(nodes, fault);
+                    }
+                  });
       wallSeconds = (System.nanoTime() - startNanos) / 1e9;
-      System.out.printf(Locale.ROOT, "%s: wall=%.2f s, replays=%d%n", fault, wallSeconds, result.replayCount());
+      System.out.printf(
+          Locale.ROOT, "%s: wall=%.2f s, replays=%d%n", fault, wallSeconds, result.replayCount());
     } finally {
       if (throttle != null) {
         throttle.getOutputStream().close();
@@ -102,19 +140,29 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
       ProcessHandle worker = nodes.getNodes("worker").get(1).findProcess().orElseThrow();
       worker.destroyForcibly();
       worker.onExit().join();
-      try { nodes.launchMissingNodes(); } catch (IOException e) { throw new UncheckedIOException(e); }
+      try {
+        nodes.launchMissingNodes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     } else if (fault == Fault.KILLED_COORDINATOR) {
       findActiveCoordinator(nodes).flatMap(Node::findProcess).orElseThrow().destroyForcibly();
       long killedAtNanos = System.nanoTime();
-      do { Sleeper.SYSTEM.sleep(Duration.ofMillis(20)); } while (findActiveCoordinator(nodes).isEmpty());
-      System.out.printf(Locale.ROOT, "takeover=%.2f s%n", (System.nanoTime() - killedAtNanos) / 1e9);
+      do {
+        Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
+      } while (findActiveCoordinator(nodes).isEmpty());
+      System.out.printf(
+          Locale.ROOT, "takeover=%.2f s%n", (System.nanoTime() - killedAtNanos) / 1e9);
     }
   }
 
   private static Optional<Node> findActiveCoordinator(LocalCluster nodes) {
-    return nodes.getNodes("coordinator").stream().filter(node -> {
-      JsonNode health = nodes.getAdminClient().readStatus(node).health();
-      return health != null && health.path("role").asText().equals("active");
-    }).findFirst();
+    return nodes.getNodes("coordinator").stream()
+        .filter(
+            node -> {
+              JsonNode health = nodes.getAdminClient().readStatus(node).health();
+              return health != null && health.path("role").asText().equals("active");
+            })
+        .findFirst();
   }
 }

@@ -1,23 +1,32 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.io.IOException;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.stagewrite.core.storage.Location;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import dev.stagewrite.query.QueryRequest;
-import java.sql.SQLException;
-import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** Times a job of 1,000 rows: through a running client, with {@code bin/stagewrite} on a running cluster, and with {@code bin/stagewrite} alone. */
-@Command(name = "small-job", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: bin/benchmark small-job --runs 20")
+
+/**
+ * Times a job of 1,000 rows: through a running client, with {@code bin/stagewrite} on a running
+ * cluster, and with {@code bin/stagewrite} alone.
+ */
+@Command(
+    name = "small-job",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark small-job --runs 20")
 public final class SmallJobBenchmark implements Callable<Integer> {
   private static final int WARM_UP_RUN_COUNT = 3;
   private static final int ROW_COUNT = 1000;
@@ -27,7 +36,9 @@ public final class SmallJobBenchmark implements Callable<Integer> {
   private int runCount = 10;
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new SmallJobBenchmark()).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SmallJobBenchmark()).execute(arguments));
+  }
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
@@ -41,26 +52,50 @@ public final class SmallJobBenchmark implements Callable<Integer> {
         cluster.createClient().runJob(JobSubmission.of(request), progress -> {});
         run.put("running client, running cluster", (System.nanoTime() - startNanos) / 1e9);
         cluster.checkResult(request);
-        run.put("command, running cluster", timeCommand(cluster.getCluster().getVariables(), "s3://warehouse/input", request.table()));
+        run.put(
+            "command, running cluster",
+            timeCommand(
+                cluster.getCluster().getVariables(), "s3://warehouse/input", request.table()));
         cluster.checkResult(request);
         Location localTable = Location.of(cluster.getDirectory().resolve("local"));
-        run.put("command, in process, local files", timeCommand(Map.of(), cluster.getLocalFile(0).toString(), localTable));
+        run.put(
+            "command, in process, local files",
+            timeCommand(Map.of(), cluster.getLocalFile(0).toString(), localTable));
         cluster.checkResult(QueryRequest.of("check", localTable, SQL, Map.of()));
-        if (runIndex >= 0) { run.forEach((kind, value) -> seconds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(value)); }
+        if (runIndex >= 0) {
+          run.forEach(
+              (kind, value) ->
+                  seconds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(value));
+        }
       }
-      seconds.forEach((kind, samples) -> System.out.println(kind + ": " + SyntheticCluster.formatSeconds(samples)));
+      seconds.forEach(
+          (kind, samples) ->
+              System.out.println(kind + ": " + SyntheticCluster.formatSeconds(samples)));
     }
     return 0;
   }
 
-  private static double timeCommand(Map<String, String> variables, String input, Location table) throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder("bin/stagewrite", "run", "--sql", SQL, "--input", "events=" + input, "--table", table.uri()).redirectErrorStream(true);
+  private static double timeCommand(Map<String, String> variables, String input, Location table)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "bin/stagewrite",
+                "run",
+                "--sql",
+                SQL,
+                "--input",
+                "events=" + input,
+                "--table",
+                table.uri())
+            .redirectErrorStream(true);
     builder.environment().remove("STAGEWRITE_COORDINATORS");
     builder.environment().putAll(variables);
     long startNanos = System.nanoTime();
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.waitFor() != 0) { throw new IOException("The command failed: " + output); }
+    if (process.waitFor() != 0) {
+      throw new IOException("The command failed: " + output);
+    }
     return (System.nanoTime() - startNanos) / 1e9;
   }
 }

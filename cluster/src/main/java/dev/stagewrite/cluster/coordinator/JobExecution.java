@@ -63,7 +63,8 @@ final class JobExecution implements JobListener {
     this.schedule =
         new JobSchedule(
             new PlanKey(entry.key(), planId),
-            BatchInputCache.of(job), committer.getMissingIndexes(),
+            BatchInputCache.of(job),
+            committer.getMissingIndexes(),
             job.getPlan().intermediateBatchCount(),
             dispatchLimit,
             entry.faults(),

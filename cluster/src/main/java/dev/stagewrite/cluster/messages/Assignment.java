@@ -1,15 +1,23 @@
 package dev.stagewrite.cluster.messages;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One delivery of a batch to a worker.
  *
  * @param mayBeStaged whether the worker looks for the batch's record before it runs the batch
- * @param input the JSON text of the plan's description of the batch; null if the worker must read it
+ * @param input the JSON text of the plan's description of the batch; null if the worker must read
+ *     it
  * @param delayMillis an injected wait before staging
  */
 public record Assignment(
-    long id, PlanKey plan, int batchIndex, Kind kind, boolean mayBeStaged, long delayMillis, @Nullable String input) {
+    long id,
+    PlanKey plan,
+    int batchIndex,
+    Kind kind,
+    boolean mayBeStaged,
+    long delayMillis,
+    @Nullable String input) {
   /** How the attempt runs. */
   public enum Kind {
     REGULAR,

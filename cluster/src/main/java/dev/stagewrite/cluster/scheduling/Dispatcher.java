@@ -173,7 +173,8 @@ final class Dispatcher {
             work.batchIndex(),
             work.kind(),
             work.mayBeStaged(),
-            work.delayMillis(), job.inputs.findInput(work.batchIndex()));
+            work.delayMillis(),
+            job.inputs.findInput(work.batchIndex()));
     Delivery delivery = new Delivery(assignment, worker, job.timings.getDepth(), nowNanos);
     delivery.job = job;
     job.load += delivery.load;

@@ -31,7 +31,7 @@ public final class JobSchedule {
   private static final long PROCESS_START_NANOS = TimeUnit.SECONDS.toNanos(30);
   final PlanKey plan;
   final JobListener listener;
-final BatchInputs inputs;
+  final BatchInputs inputs;
   final BatchTimings timings = new BatchTimings();
   final FailureTracker failures = new FailureTracker();
 
@@ -61,12 +61,15 @@ final BatchInputs inputs;
    *     -1 for a new job
    */
   public JobSchedule(
-      PlanKey plan, BatchInputs inputs, BitSet missingIndexes,
+      PlanKey plan,
+      BatchInputs inputs,
+      BitSet missingIndexes,
       int intermediateBatchCount,
       int dispatchLimit,
       InjectedFaults faults,
       JobListener listener) {
-    this.plan = plan; this.inputs = inputs;
+    this.plan = plan;
+    this.inputs = inputs;
     this.missingIndexes = missingIndexes;
     this.intermediateBatchCount = intermediateBatchCount;
     this.faults = faults;

@@ -1,17 +1,18 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.query.execution.BatchRunner;
-import dev.stagewrite.core.Json;
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.execution.Batch;
+import dev.stagewrite.query.execution.BatchRunner;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -104,11 +105,14 @@ final class AttemptTask {
   }
 
   private Batch createBatch(BatchRunner runner) {
-String input = assignment.input();
-return input == null ? runner.createBatch(assignment.batchIndex()) : runner.createBatch(assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
-}
+    String input = assignment.input();
+    return input == null
+        ? runner.createBatch(assignment.batchIndex())
+        : runner.createBatch(
+            assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
+  }
 
-private Optional<Fragment> runBatch(Job job, Batch batch) {
+  private Optional<Fragment> runBatch(Job job, Batch batch) {
     setCancelAction(batch::cancel);
     batch.fetchInput();
     int uploadShare = computeResult(batch);

@@ -11,10 +11,10 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -35,11 +35,23 @@ final class IsolatedBatch implements AutoCloseable {
     this.assignment = assignment;
     try {
       directory = Files.createTempDirectory(scratchDirectory, "isolated-");
-      List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-ManagementFactory.getRuntimeMXBean().getInputArguments().stream().filter(option -> option.startsWith("-D")).forEach(command::add);
-command.addAll(List.of("-Xmx" + Runtime.getRuntime().maxMemory(), "-XX:+UseSerialGC", "-XX:-CreateCoredumpOnCrash", "-XX:ErrorFile=" + directory.resolve("crash.log"), "-Djava.io.tmpdir=" + directory,
- IsolatedBatch.class.getName(), directory.toString(), String.valueOf(memoryBytes)));
-ProcessBuilder builder = new ProcessBuilder(command);
+      List<String> command =
+          new ArrayList<>(
+              List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+          .filter(option -> option.startsWith("-D"))
+          .forEach(command::add);
+      command.addAll(
+          List.of(
+              "-Xmx" + Runtime.getRuntime().maxMemory(),
+              "-XX:+UseSerialGC",
+              "-XX:-CreateCoredumpOnCrash",
+              "-XX:ErrorFile=" + directory.resolve("crash.log"),
+              "-Djava.io.tmpdir=" + directory,
+              IsolatedBatch.class.getName(),
+              directory.toString(),
+              String.valueOf(memoryBytes)));
+      ProcessBuilder builder = new ProcessBuilder(command);
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
       Files.write(directory.resolve("assignment.json"), Json.encodeValue(assignment));
       process =

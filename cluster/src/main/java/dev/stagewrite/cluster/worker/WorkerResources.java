@@ -21,7 +21,8 @@ record WorkerResources(
 
   private static final int HEAP_DIVISOR = 4;
 
-/** Limits the number of concurrent uploads of tiny results, each of which has a thread. */ private static final int MINIMUM_UPLOAD_MEGABYTES = 2;
+  /** Limits the number of concurrent uploads of tiny results, each of which has a thread. */
+  private static final int MINIMUM_UPLOAD_MEGABYTES = 2;
 
   static WorkerResources of(
       Environment environment, WorkerSettings settings, Path scratchDirectory) {
@@ -34,15 +35,17 @@ record WorkerResources(
   }
 
   /** Results are on the heap, where the running encoders need most of the space. */
-private static int getUploadCapacity(WorkerSettings settings) {
- return (int) Math.min((long) settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1_000_000);
-}
+  private static int getUploadCapacity(WorkerSettings settings) {
+    return (int)
+        Math.min(
+            (long) settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT,
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1_000_000);
+  }
 
-/** Returns the permits of {@code uploadMegabytes} that a result takes. */
+  /** Returns the permits of {@code uploadMegabytes} that a result takes. */
   int getUploadShare(long sizeBytes) {
     return (int)
         Math.min(
-            getUploadCapacity(settings),
-            Math.max(MINIMUM_UPLOAD_MEGABYTES, sizeBytes / 1_000_000));
+            getUploadCapacity(settings), Math.max(MINIMUM_UPLOAD_MEGABYTES, sizeBytes / 1_000_000));
   }
 }

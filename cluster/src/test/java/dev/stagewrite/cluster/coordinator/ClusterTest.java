@@ -299,54 +299,79 @@ class ClusterTest {
   }
 
   /** Starts a job of one batch, and drops the worker that holds it. */
-private CompletableFuture<JobProgress> startJobThatLosesItsWorker() {
-  cluster.startCoordinator();
-  AtomicBoolean isDisconnected = new AtomicBoolean();
-  Worker lost = cluster.startWorker(1, cluster.getEndpoints(), (operation, location) -> {
-    waitUntil(isDisconnected::get);
-    throw StagewriteException.of(ErrorCode.FAILURE, "crashed");
-  });
-  CompletableFuture<JobProgress> client = startJob(JobSubmission.of(cluster.createRequest("result", 1)));
-  waitUntil(() -> lost.getStatus().attemptCount() == 1);
-  cluster.disconnectWorker(lost);
-  isDisconnected.set(true);
-  return client;
-}
+  private CompletableFuture<JobProgress> startJobThatLosesItsWorker() {
+    cluster.startCoordinator();
+    AtomicBoolean isDisconnected = new AtomicBoolean();
+    Worker lost =
+        cluster.startWorker(
+            1,
+            cluster.getEndpoints(),
+            (operation, location) -> {
+              waitUntil(isDisconnected::get);
+              throw StagewriteException.of(ErrorCode.FAILURE, "crashed");
+            });
+    CompletableFuture<JobProgress> client =
+        startJob(JobSubmission.of(cluster.createRequest("result", 1)));
+    waitUntil(() -> lost.getStatus().attemptCount() == 1);
+    cluster.disconnectWorker(lost);
+    isDisconnected.set(true);
+    return client;
+  }
 
-@Test
-void runsBatchOfLostWorkerInChildProcess() {
-  CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
-  UploadGate uploads = new UploadGate(Integer.MAX_VALUE);
-  cluster.startWorker(1, cluster.getEndpoints(), uploads);
-  client.join();
-  assertThat(uploads.startedCount).hasValue(0);
-  cluster.assertAllRowsOnce("result", 1);
-}
+  @Test
+  void runsBatchOfLostWorkerInChildProcess() {
+    CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
+    UploadGate uploads = new UploadGate(Integer.MAX_VALUE);
+    cluster.startWorker(1, cluster.getEndpoints(), uploads);
+    client.join();
+    assertThat(uploads.startedCount).hasValue(0);
+    cluster.assertAllRowsOnce("result", 1);
+  }
 
-@Test
-void batchThatCrashesEveryProcessFailsItsJobAndSparesTheWorker() {
-  CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
-  cluster.startWorker(1);
-  waitUntil(() -> {
-    ProcessHandle.current().children().filter(child -> child.info().commandLine().orElse("").contains(directory.getFileName() + "/scratch")).forEach(ProcessHandle::destroyForcibly);
-    return client.isDone();
-  });
-  assertThatThrownBy(client::join).hasMessageContainingAll("Batch 0", "000.parquet", "exitCode=137");
-  assertThat(startJob(JobSubmission.of(cluster.createRequest("other", 2))).join().rowCount()).isEqualTo(20);
-}
+  @Test
+  void batchThatCrashesEveryProcessFailsItsJobAndSparesTheWorker() {
+    CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
+    cluster.startWorker(1);
+    waitUntil(
+        () -> {
+          ProcessHandle.current()
+              .children()
+              .filter(
+                  child ->
+                      child
+                          .info()
+                          .commandLine()
+                          .orElse("")
+                          .contains(directory.getFileName() + "/scratch"))
+              .forEach(ProcessHandle::destroyForcibly);
+          return client.isDone();
+        });
+    assertThatThrownBy(client::join)
+        .hasMessageContainingAll("Batch 0", "000.parquet", "exitCode=137");
+    assertThat(startJob(JobSubmission.of(cluster.createRequest("other", 2))).join().rowCount())
+        .isEqualTo(20);
+  }
 
-@Test
-void sendsInputsOfLargePlanWithTheirAssignments() {
-  QueryRequest request = cluster.createRequest("result", 1100);
-  cluster.startCoordinator();
-  Set<String> readChunks = ConcurrentHashMap.newKeySet();
-  cluster.startWorker(2, cluster.getEndpoints(), (operation, location) -> { if (location.getName().startsWith("batches-")) { readChunks.add(location.getName()); } });
-  startJob(JobSubmission.of(request)).join();
-  assertThat(readChunks).isEmpty();
-  cluster.assertAllRowsOnce("result", 1100);
-}
+  @Test
+  void sendsInputsOfLargePlanWithTheirAssignments() {
+    QueryRequest request = cluster.createRequest("result", 1100);
+    cluster.startCoordinator();
+    Set<String> readChunks = ConcurrentHashMap.newKeySet();
+    cluster.startWorker(
+        2,
+        cluster.getEndpoints(),
+        (operation, location) -> {
+          if (location.getName().startsWith("batches-")) {
+            readChunks.add(location.getName());
+          }
+        });
+    startJob(JobSubmission.of(request)).join();
+    assertThat(readChunks).isEmpty();
+    cluster.assertAllRowsOnce("result", 1100);
+  }
 
-@Test void overtakesDelayedAttempt() {
+  @Test
+  void overtakesDelayedAttempt() {
     cluster.startCoordinator();
     Worker worker = cluster.startWorker(2);
     JobProgress progress =

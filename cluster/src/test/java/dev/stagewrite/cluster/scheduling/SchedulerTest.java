@@ -99,7 +99,9 @@ class SchedulerTest {
     missingIndexes.set(0, batchCount);
     JobSchedule job =
         new JobSchedule(
-            createPlanKey(jobId), BatchInputs.NONE, missingIndexes,
+            createPlanKey(jobId),
+            BatchInputs.NONE,
+            missingIndexes,
             intermediateBatchCount,
             -1,
             faults,

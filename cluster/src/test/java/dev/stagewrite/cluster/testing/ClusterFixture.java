@@ -1,11 +1,5 @@
 package dev.stagewrite.cluster.testing;
 
-import java.util.HashMap;
-import java.util.stream.LongStream;
-import java.sql.ResultSet;
-import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.query.engine.Sql;
-import org.apache.iceberg.TableMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.catalog.TableCatalog;
@@ -23,25 +17,31 @@ import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * Coordinators and workers in this process, connected over loopback, with tables in a local
@@ -57,7 +57,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final List<URI> endpoints = new ArrayList<>();
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
-private ServerSettings serverSettings =
+  private ServerSettings serverSettings =
       new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
 
   /** Runs before each request of one node; it can block or throw. */
@@ -135,16 +135,27 @@ private ServerSettings serverSettings =
   public Worker startWorker(int slotCount, List<URI> coordinators, RequestHook hook) {
     Worker worker = new Worker(createEnvironment(hook), createWorkerSettings(slotCount));
     resources.push(worker);
-    WorkerServer server = new WorkerServer(worker, new ClusterAccess(List.copyOf(coordinators), TOKEN, serverSettings.certificate()), serverSettings);
-resources.push(server); workerServers.put(worker, server);
+    WorkerServer server =
+        new WorkerServer(
+            worker,
+            new ClusterAccess(List.copyOf(coordinators), TOKEN, serverSettings.certificate()),
+            serverSettings);
+    resources.push(server);
+    workerServers.put(worker, server);
     waitUntil(() -> worker.getStatus().epoch() > 0);
     return worker;
   }
 
-  /** Closes a worker's connections without a drain, which is what its coordinator sees of a crash. */
-public void disconnectWorker(Worker worker) { WorkerServer server = workerServers.remove(worker); resources.remove(server); server.close(); }
+  /**
+   * Closes a worker's connections without a drain, which is what its coordinator sees of a crash.
+   */
+  public void disconnectWorker(Worker worker) {
+    WorkerServer server = workerServers.remove(worker);
+    resources.remove(server);
+    server.close();
+  }
 
-public WorkerSettings createWorkerSettings(int slotCount) {
+  public WorkerSettings createWorkerSettings(int slotCount) {
     return new WorkerSettings(
         "worker-" + resources.size(), slotCount, directory.resolve("scratch"), 256_000_000);
   }
@@ -189,13 +200,26 @@ public WorkerSettings createWorkerSettings(int slotCount) {
   /** Asserts that the current version holds each id of {@code fileCount} input files once. */
   public void assertAllRowsOnce(String tableName, int fileCount) {
     TableMetadata metadata = getTable(tableName).loadHead().metadata();
-List<Path> files = SnapshotFiles.mapDataFiles(environment, metadata, metadata.currentSnapshot(), file -> Location.parse(file.location()).toPath());
-List<Long> ids = new ArrayList<>();
-try (Connection connection = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = connection.createStatement();
-  ResultSet rows = statement.executeQuery("SELECT id FROM read_parquet(" + Sql.quoteList(files) + ") ORDER BY id")) {
-  while (rows.next()) { ids.add(rows.getLong(1)); }
-} catch (SQLException e) { throw new IllegalStateException(e); }
-assertThat(ids).isEqualTo(LongStream.range(0, (long) fileCount * ROWS_PER_FILE).boxed().toList());
+    List<Path> files =
+        SnapshotFiles.mapDataFiles(
+            environment,
+            metadata,
+            metadata.currentSnapshot(),
+            file -> Location.parse(file.location()).toPath());
+    List<Long> ids = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT id FROM read_parquet(" + Sql.quoteList(files) + ") ORDER BY id")) {
+      while (rows.next()) {
+        ids.add(rows.getLong(1));
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+    assertThat(ids)
+        .isEqualTo(LongStream.range(0, (long) fileCount * ROWS_PER_FILE).boxed().toList());
   }
 
   /** Counts the objects below a prefix of a table. */
