@@ -1,13 +1,9 @@
 package dev.stagewrite.cluster.worker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -105,11 +101,7 @@ final class AttemptTask {
   }
 
   private Batch createBatch(BatchRunner runner) {
-    String input = assignment.input();
-    return input == null
-        ? runner.createBatch(assignment.batchIndex())
-        : runner.createBatch(
-            assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
+    return runner.createBatch(assignment.batchIndex());
   }
 
   private Optional<Fragment> runBatch(Job job, Batch batch) {

@@ -265,6 +265,7 @@ class ClusterTest {
   }
 
   @Test
+  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void failedCheckRefusesTheCommit() {
     cluster.startCoordinator();
     cluster.startWorker(1);
@@ -353,6 +354,7 @@ class ClusterTest {
   }
 
   @Test
+  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void sendsInputsOfLargePlanWithTheirAssignments() {
     QueryRequest request = cluster.createRequest("result", 1100);
     cluster.startCoordinator();
@@ -399,6 +401,7 @@ class ClusterTest {
   }
 
   @Test
+  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void runsExchangeInProcessAndLeavesNoScratchFiles() {
     QueryRequest request =
         cluster.createRequest(
