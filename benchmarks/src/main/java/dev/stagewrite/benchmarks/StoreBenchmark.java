@@ -1,26 +1,34 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
+import dev.stagewrite.benchmarks.store.StoreCluster;
+import dev.stagewrite.benchmarks.store.StoreCluster.Kind;
+import dev.stagewrite.benchmarks.store.StoreLoad;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import dev.stagewrite.benchmarks.store.StoreCluster;
-import dev.stagewrite.benchmarks.store.StoreLoad;
-import java.io.UncheckedIOException;
-import dev.stagewrite.benchmarks.store.StoreCluster.Kind;
 
 /** Measures the bundled store, alternately with MinIO and SeaweedFS on the same cores. */
-@Command(name = "store", mixinStandardHelpOptions = true, showDefaultValues = true,
-    footer = {"", "Example:", "  micromamba create -y -p /tmp/peers -c conda-forge minio-server seaweedfs", "  bin/benchmark store --stores stagewrite,minio,seaweedfs --peer-programs /tmp/peers/bin"})
+@Command(
+    name = "store",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = {
+      "",
+      "Example:",
+      "  micromamba create -y -p /tmp/peers -c conda-forge minio-server seaweedfs",
+      "  bin/benchmark store --stores stagewrite,minio,seaweedfs --peer-programs /tmp/peers/bin"
+    })
 public final class StoreBenchmark implements Callable<Integer> {
   private static final int PORTS_PER_STORE = 40;
   private static final long RECOVERY_MILLIS = 4000;
@@ -37,7 +45,9 @@ public final class StoreBenchmark implements Callable<Integer> {
   @Option(names = "--client-cpus", description = "The cores of this process.")
   private String clientCpus = "8-11";
 
-  @Option(names = "--base-port", description = "The first of 120 free ports. SeaweedFS also uses ports that are 10000 higher.")
+  @Option(
+      names = "--base-port",
+      description = "The first of 120 free ports. SeaweedFS also uses ports that are 10000 higher.")
   private int basePort = 7100;
 
   @Option(names = "--threads", description = "The concurrent small requests.")
@@ -53,41 +63,73 @@ public final class StoreBenchmark implements Callable<Integer> {
   private int runCount = 3;
 
   /** Runs the benchmark. */
-  public static void main(String[] arguments) { System.exit(new CommandLine(new StoreBenchmark()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments)); }
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new StoreBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
 
-  @Override public Integer call() throws IOException, InterruptedException, ExecutionException {
-    new ProcessBuilder("taskset", "-a", "-p", "-c", clientCpus, Long.toString(ProcessHandle.current().pid())).redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    new ProcessBuilder(
+            "taskset", "-a", "-p", "-c", clientCpus, Long.toString(ProcessHandle.current().pid()))
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
     Path directory = Files.createTempDirectory("stagewrite-store-benchmark");
-    List<StoreCluster> clusters = kinds.stream().map(kind -> new StoreCluster(kind, basePort + PORTS_PER_STORE * kind.ordinal())).toList();
+    List<StoreCluster> clusters =
+        kinds.stream()
+            .map(kind -> new StoreCluster(kind, basePort + PORTS_PER_STORE * kind.ordinal()))
+            .toList();
     // A hook, so that an interrupted benchmark leaves no processes or data either.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      clusters.forEach(StoreCluster::close);
-      try { new ProcessBuilder("rm", "-rf", directory.toString()).start().onExit().join(); } catch (IOException e) { throw new UncheckedIOException(e); }
-    }));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  clusters.forEach(StoreCluster::close);
+                  try {
+                    new ProcessBuilder("rm", "-rf", directory.toString()).start().onExit().join();
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                }));
     Map<Kind, StoreLoad> loads = new LinkedHashMap<>();
     for (StoreCluster cluster : clusters) {
       cluster.startNodes(directory.resolve(cluster.getKind().name()), peerPrograms, serverCpus);
-      loads.put(cluster.getKind(), new StoreLoad(cluster, threadCount, Duration.ofSeconds(seconds)));
+      loads.put(
+          cluster.getKind(), new StoreLoad(cluster, threadCount, Duration.ofSeconds(seconds)));
     }
     for (int run = 1 - warmupCount; run <= runCount; run++) {
       for (Map.Entry<Kind, StoreLoad> load : loads.entrySet()) {
-        String label = String.format(Locale.ROOT, "%-7s %-10s", run < 1 ? "warm-up" : "run " + run, load.getKey());
+        String label =
+            String.format(
+                Locale.ROOT, "%-7s %-10s", run < 1 ? "warm-up" : "run " + run, load.getKey());
         System.out.println(label + " 1 KB: " + load.getValue().measureSmallObjects());
         System.out.println(label + " 36 MB: " + load.getValue().measureLargeObjects());
       }
     }
     for (StoreCluster cluster : clusters) {
-      if (cluster.getKind() == Kind.STAGEWRITE) { measureFailover(cluster); }
+      if (cluster.getKind() == Kind.STAGEWRITE) {
+        measureFailover(cluster);
+      }
     }
     return 0;
   }
 
   /** Each node leads one group, so the loss of any node is the loss of a leader. */
-  private void measureFailover(StoreCluster cluster) throws IOException, InterruptedException, ExecutionException {
+  private void measureFailover(StoreCluster cluster)
+      throws IOException, InterruptedException, ExecutionException {
     StoreLoad load = new StoreLoad(cluster, 16, Duration.ofSeconds(seconds));
-    System.out.println("longest write with a leader paused: " + load.measureFailover(0, "STOP").toMillis() + " ms");
+    System.out.println(
+        "longest write with a leader paused: "
+            + load.measureFailover(0, "STOP").toMillis()
+            + " ms");
     cluster.sendSignal(0, "CONT");
     Thread.sleep(RECOVERY_MILLIS);
-    System.out.println("longest write with a leader killed: " + load.measureFailover(1, "KILL").toMillis() + " ms");
+    System.out.println(
+        "longest write with a leader killed: "
+            + load.measureFailover(1, "KILL").toMillis()
+            + " ms");
   }
 }

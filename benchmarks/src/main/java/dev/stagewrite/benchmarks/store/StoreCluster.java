@@ -1,86 +1,172 @@
 package dev.stagewrite.benchmarks.store;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import dev.stagewrite.core.ErrorCode;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.cli.Main;
-import java.util.Map;
-import java.nio.file.Path;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RetryPolicy;
 import dev.stagewrite.core.storage.S3ObjectStore;
 import dev.stagewrite.core.storage.S3Settings;
-import java.util.stream.Stream;
 import dev.stagewrite.core.storage.WriteCondition;
-/** The bundled store, MinIO or SeaweedFS as processes on loopback, with the bucket {@code warehouse}. */
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The bundled store, MinIO or SeaweedFS as processes on loopback, with the bucket {@code
+ * warehouse}.
+ */
 public final class StoreCluster implements AutoCloseable {
-  private static final Map<String, String> CREDENTIALS = Map.of("AWS_ACCESS_KEY_ID", "test-access-key", "AWS_SECRET_ACCESS_KEY", "test-secret-key");
+  private static final Map<String, String> CREDENTIALS =
+      Map.of("AWS_ACCESS_KEY_ID", "test-access-key", "AWS_SECRET_ACCESS_KEY", "test-secret-key");
   private static final int PORTS_PER_NODE = 10;
   private final List<Process> processes = new ArrayList<>();
   private final List<String> endpoints = new ArrayList<>();
   private final Kind kind;
   private final int basePort;
 
-  /** A store and its node count. In a container MinIO refuses several nodes on loopback, so it is one process with four erasure-coded drives. */
+  /**
+   * A store and its node count. In a container MinIO refuses several nodes on loopback, so it is
+   * one process with four erasure-coded drives.
+   */
   public enum Kind {
-    STAGEWRITE(3), MINIO(1), SEAWEEDFS(3);
+    STAGEWRITE(3),
+    MINIO(1),
+    SEAWEEDFS(3);
 
     private final int nodeCount;
 
-    Kind(int nodeCount) { this.nodeCount = nodeCount; }
+    Kind(int nodeCount) {
+      this.nodeCount = nodeCount;
+    }
   }
 
   /** The nodes use the ports from {@code basePort} to {@code basePort + 39}. */
-  public StoreCluster(Kind kind, int basePort) { this.kind = kind; this.basePort = basePort; }
+  public StoreCluster(Kind kind, int basePort) {
+    this.kind = kind;
+    this.basePort = basePort;
+  }
 
   /** Starts the nodes on {@code cpus}, and returns once each accepts writes. */
   public void startNodes(Path directory, Path peerPrograms, String cpus) throws IOException {
     for (int node = 0; node < kind.nodeCount; node++) {
       List<String> command = new ArrayList<>(List.of("taskset", "-c", cpus));
-      command.addAll(buildCommand(node, Files.createDirectories(directory.resolve("node-" + node)), peerPrograms));
-      ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(directory.resolve("node-" + node + ".log").toFile());
+      command.addAll(
+          buildCommand(
+              node, Files.createDirectories(directory.resolve("node-" + node)), peerPrograms));
+      ProcessBuilder builder =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("node-" + node + ".log").toFile());
       builder.environment().putAll(CREDENTIALS);
-      builder.environment().putAll(Map.of("MINIO_ROOT_USER", "test-access-key", "MINIO_ROOT_PASSWORD", "test-secret-key", "MINIO_UPDATE", "off",
-          "MINIO_BROWSER", "off", "MINIO_CALLHOME_ENABLE", "off", "MINIO_CI_CD", "on", "HOME", directory.toString()));
+      builder
+          .environment()
+          .putAll(
+              Map.of(
+                  "MINIO_ROOT_USER",
+                  "test-access-key",
+                  "MINIO_ROOT_PASSWORD",
+                  "test-secret-key",
+                  "MINIO_UPDATE",
+                  "off",
+                  "MINIO_BROWSER",
+                  "off",
+                  "MINIO_CALLHOME_ENABLE",
+                  "off",
+                  "MINIO_CI_CD",
+                  "on",
+                  "HOME",
+                  directory.toString()));
       processes.add(builder.start());
       endpoints.add("http://127.0.0.1:" + getPort(node, 0));
     }
     for (String endpoint : endpoints) {
       try (S3ObjectStore client = createClient(endpoint)) {
-        RetryPolicy.ofTimeout(Duration.ofSeconds(60)).retryOn(ErrorCode.FAILURE, () -> {
-          client.createBucket("warehouse");
-          return client.putObject(Location.of("warehouse", "ready"), Payload.of(new byte[1]), WriteCondition.NONE);
-        });
+        RetryPolicy.ofTimeout(Duration.ofSeconds(60))
+            .retryOn(
+                ErrorCode.FAILURE,
+                () -> {
+                  client.createBucket("warehouse");
+                  return client.putObject(
+                      Location.of("warehouse", "ready"),
+                      Payload.of(new byte[1]),
+                      WriteCondition.NONE);
+                });
       }
     }
   }
 
   private List<String> buildCommand(int node, Path directory, Path peerPrograms) {
     return switch (kind) {
-      case STAGEWRITE -> List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(), "-Xmx1g", "-Djava.io.tmpdir=" + directory.getParent(), "-cp", System.getProperty("java.class.path"), Main.class.getName(),
-          "store", "--directory=" + directory, "--port=" + getPort(node, 0), "--peers=" + joinAddresses(1), "--node-index=" + node);
-      case MINIO -> List.of(peerPrograms.resolve("minio").toString(), "server", "--address", "127.0.0.1:" + getPort(node, 0), directory + "/drive-{1...4}");
-      case SEAWEEDFS -> List.of(peerPrograms.resolve("weed").toString(), "server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3.ip.bind=127.0.0.1",
-          "-master.telemetry=false", "-master.peers=" + joinAddresses(2), "-master.defaultReplication=002", "-master.volumeSizeLimitMB=2048", "-volume.max=100",
-          "-s3", "-s3.port=" + getPort(node, 0), "-s3.port.grpc=" + getPort(node, 1), "-s3.port.iceberg=0", "-master.port=" + getPort(node, 2),
-          "-volume.port=" + getPort(node, 4), "-volume.port.grpc=" + getPort(node, 5), "-filer.port=" + getPort(node, 6), "-filer.port.grpc=" + getPort(node, 7));
+      case STAGEWRITE ->
+          List.of(
+              Path.of(System.getProperty("java.home"), "bin/java").toString(),
+              "-Xmx1g",
+              "-Djava.io.tmpdir=" + directory.getParent(),
+              "-cp",
+              System.getProperty("java.class.path"),
+              Main.class.getName(),
+              "store",
+              "--directory=" + directory,
+              "--port=" + getPort(node, 0),
+              "--peers=" + joinAddresses(1),
+              "--node-index=" + node);
+      case MINIO ->
+          List.of(
+              peerPrograms.resolve("minio").toString(),
+              "server",
+              "--address",
+              "127.0.0.1:" + getPort(node, 0),
+              directory + "/drive-{1...4}");
+      case SEAWEEDFS ->
+          List.of(
+              peerPrograms.resolve("weed").toString(),
+              "server",
+              "-dir=" + directory,
+              "-ip=127.0.0.1",
+              "-ip.bind=127.0.0.1",
+              "-s3.ip.bind=127.0.0.1",
+              "-master.telemetry=false",
+              "-master.peers=" + joinAddresses(2),
+              "-master.defaultReplication=002",
+              "-master.volumeSizeLimitMB=2048",
+              "-volume.max=100",
+              "-s3",
+              "-s3.port=" + getPort(node, 0),
+              "-s3.port.grpc=" + getPort(node, 1),
+              "-s3.port.iceberg=0",
+              "-master.port=" + getPort(node, 2),
+              "-volume.port=" + getPort(node, 4),
+              "-volume.port.grpc=" + getPort(node, 5),
+              "-filer.port=" + getPort(node, 6),
+              "-filer.port.grpc=" + getPort(node, 7));
     };
   }
 
-  private int getPort(int node, int offset) { return basePort + node * PORTS_PER_NODE + offset; }
+  private int getPort(int node, int offset) {
+    return basePort + node * PORTS_PER_NODE + offset;
+  }
 
-  private String joinAddresses(int offset) { return IntStream.range(0, kind.nodeCount).mapToObj(node -> "127.0.0.1:" + getPort(node, offset)).collect(Collectors.joining(",")); }
+  private String joinAddresses(int offset) {
+    return IntStream.range(0, kind.nodeCount)
+        .mapToObj(node -> "127.0.0.1:" + getPort(node, offset))
+        .collect(Collectors.joining(","));
+  }
 
-  public Kind getKind() { return kind; }
+  public Kind getKind() {
+    return kind;
+  }
 
-  public List<String> getEndpoints() { return endpoints; }
+  public List<String> getEndpoints() {
+    return endpoints;
+  }
 
   /** Returns a client of comma-separated endpoints. */
   public static S3ObjectStore createClient(String endpointList) {
@@ -89,13 +175,24 @@ public final class StoreCluster implements AutoCloseable {
     return new S3ObjectStore(S3Settings.fromVariables(variables));
   }
 
-  /** Returns the CPU time of all nodes. */
-  public double readCpuSeconds() { return processes.stream().mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toMillis()).sum() / 1000.0; }
+  /** Returns the CPU time of all running nodes. */
+  public double readCpuSeconds() {
+    return processes.stream()
+            .mapToLong(
+                process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
+            .sum()
+        / 1000.0;
+  }
 
   /** Sends KILL, STOP or CONT to a node. */
   public void sendSignal(int node, String signal) throws IOException, InterruptedException {
-    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processes.get(node).pid()).start().waitFor();
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processes.get(node).pid())
+        .start()
+        .waitFor();
   }
 
-  @Override public void close() { processes.forEach(process -> process.destroyForcibly().onExit().join()); }
+  @Override
+  public void close() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
 }

@@ -1,25 +1,25 @@
 package dev.stagewrite.benchmarks.store;
 
-import java.util.zip.CRC32C;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.S3ObjectStore;
-import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.UUID;
 import dev.stagewrite.core.storage.WriteCondition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Closed-loop loads on one store. Every response is checked. */
 public final class StoreLoad {
@@ -56,47 +56,105 @@ public final class StoreLoad {
     Location prefix = Location.of("warehouse", UUID.randomUUID().toString());
     int[] writeCounts = new int[threadCount];
     int[] readCounts = new int[threadCount];
-    Usage writes = runUntilDeadline(thread -> getClient(thread).putObject(prefix.resolve(thread + "/" + writeCounts[thread]++), SMALL, WriteCondition.IF_ABSENT).orElseThrow());
-    Usage reads = runUntilDeadline(thread -> {
-      int index = (int) (writeCounts[thread] * Math.pow(ThreadLocalRandom.current().nextDouble(), 3));
-      requireChecksum(Payload.of(getClient(thread).readObject(prefix.resolve(thread + "/" + index))).getCrc32c(), SMALL);
-      readCounts[thread]++;
-    });
-    return formatRate("PUT", IntStream.of(writeCounts).sum(), writes) + "; " + formatRate("GET", IntStream.of(readCounts).sum(), reads);
+    Usage writes =
+        runUntilDeadline(
+            thread ->
+                getClient(thread)
+                    .putObject(
+                        prefix.resolve(thread + "/" + writeCounts[thread]++),
+                        SMALL,
+                        WriteCondition.IF_ABSENT)
+                    .orElseThrow());
+    Usage reads =
+        runUntilDeadline(
+            thread -> {
+              int index =
+                  (int)
+                      (writeCounts[thread] * Math.pow(ThreadLocalRandom.current().nextDouble(), 3));
+              requireChecksum(
+                  Payload.of(getClient(thread).readObject(prefix.resolve(thread + "/" + index)))
+                      .getCrc32c(),
+                  SMALL);
+              readCounts[thread]++;
+            });
+    return formatRate("PUT", IntStream.of(writeCounts).sum(), writes)
+        + "; "
+        + formatRate("GET", IntStream.of(readCounts).sum(), reads);
   }
 
   /** Writes 36 MB objects, reads each several times, and deletes them. */
   public String measureLargeObjects() throws InterruptedException, ExecutionException {
     Location prefix = Location.of("warehouse", UUID.randomUUID().toString());
-    IntFunction<List<Location>> listKeys = thread -> IntStream.range(0, LARGE_OBJECTS_PER_THREAD).mapToObj(index -> prefix.resolve(thread + "/" + index)).toList();
-    Usage writes = runThreads(LARGE_THREAD_COUNT, thread -> listKeys.apply(thread).forEach(key -> getClient(thread).putObject(key, LARGE, WriteCondition.NONE).orElseThrow()));
-    Usage reads = runThreads(LARGE_THREAD_COUNT, thread -> {
-      for (int pass = 0; pass < LARGE_READ_COUNT; pass++) {
-        for (Location key : listKeys.apply(thread)) {
-          CRC32C checksum = new CRC32C();
-          getClient(thread).readRange(key, null, 0, LARGE_BYTES, (position, data) -> {
-            if (position == 0) { checksum.reset(); }
-            checksum.update(data);
-          });
-          requireChecksum((int) checksum.getValue(), LARGE);
-        }
-      }
-    });
-    runThreads(LARGE_THREAD_COUNT, thread -> getClient(thread).deleteObjects(listKeys.apply(thread)));
+    IntFunction<List<Location>> listKeys =
+        thread ->
+            IntStream.range(0, LARGE_OBJECTS_PER_THREAD)
+                .mapToObj(index -> prefix.resolve(thread + "/" + index))
+                .toList();
+    Usage writes =
+        runThreads(
+            LARGE_THREAD_COUNT,
+            thread ->
+                listKeys
+                    .apply(thread)
+                    .forEach(
+                        key ->
+                            getClient(thread)
+                                .putObject(key, LARGE, WriteCondition.NONE)
+                                .orElseThrow()));
+    Usage reads =
+        runThreads(
+            LARGE_THREAD_COUNT,
+            thread -> {
+              for (int pass = 0; pass < LARGE_READ_COUNT; pass++) {
+                for (Location key : listKeys.apply(thread)) {
+                  CRC32C checksum = new CRC32C();
+                  getClient(thread)
+                      .readRange(
+                          key,
+                          null,
+                          0,
+                          LARGE_BYTES,
+                          (position, data) -> {
+                            if (position == 0) {
+                              checksum.reset();
+                            }
+                            checksum.update(data);
+                          });
+                  requireChecksum((int) checksum.getValue(), LARGE);
+                }
+              }
+            });
+    runThreads(
+        LARGE_THREAD_COUNT, thread -> getClient(thread).deleteObjects(listKeys.apply(thread)));
     double gigabytes = LARGE_THREAD_COUNT * LARGE_OBJECTS_PER_THREAD * (LARGE_BYTES / 1e9);
-    return formatThroughput("PUT", gigabytes, writes) + "; " + formatThroughput("GET", LARGE_READ_COUNT * gigabytes, reads);
+    return formatThroughput("PUT", gigabytes, writes)
+        + "; "
+        + formatThroughput("GET", LARGE_READ_COUNT * gigabytes, reads);
   }
 
-  /** Signals a node while a client of all endpoints writes to all groups; returns the longest write. */
-  public Duration measureFailover(int node, String signal) throws InterruptedException, ExecutionException, IOException {
+  /**
+   * Signals a node while a client of all endpoints writes to all groups; returns the longest write.
+   */
+  public Duration measureFailover(int node, String signal)
+      throws InterruptedException, ExecutionException, IOException {
     LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
     ExecutorService executor = Executors.newSingleThreadExecutor();
-    try (S3ObjectStore client = StoreCluster.createClient(String.join(",", cluster.getEndpoints()))) {
-      Future<Usage> load = executor.submit(() -> runUntilDeadline(thread -> {
-        long startNanos = System.nanoTime();
-        client.putObject(Location.of("warehouse", UUID.randomUUID().toString()), SMALL, WriteCondition.NONE).orElseThrow();
-        longestNanos.accumulate(System.nanoTime() - startNanos);
-      }));
+    try (S3ObjectStore client =
+        StoreCluster.createClient(String.join(",", cluster.getEndpoints()))) {
+      Future<Usage> load =
+          executor.submit(
+              () ->
+                  runUntilDeadline(
+                      thread -> {
+                        long startNanos = System.nanoTime();
+                        client
+                            .putObject(
+                                Location.of("warehouse", UUID.randomUUID().toString()),
+                                SMALL,
+                                WriteCondition.NONE)
+                            .orElseThrow();
+                        longestNanos.accumulate(System.nanoTime() - startNanos);
+                      }));
       Thread.sleep(duration.toMillis() / 4);
       cluster.sendSignal(node, signal);
       load.get();
@@ -106,38 +164,75 @@ public final class StoreLoad {
     return Duration.ofNanos(longestNanos.get());
   }
 
-  private S3ObjectStore getClient(int thread) { return clients.get(thread % clients.size()); }
+  private S3ObjectStore getClient(int thread) {
+    return clients.get(thread % clients.size());
+  }
 
   private static void requireChecksum(int actual, Payload expected) {
-    if (actual != expected.getCrc32c()) { throw new IllegalStateException("A read returned CRC32C " + actual + ", expected " + expected.getCrc32c()); }
+    if (actual != expected.getCrc32c()) {
+      throw new IllegalStateException(
+          "A read returned CRC32C " + actual + ", expected " + expected.getCrc32c());
+    }
   }
 
-  private Usage runUntilDeadline(IntConsumer request) throws InterruptedException, ExecutionException {
+  private Usage runUntilDeadline(IntConsumer request)
+      throws InterruptedException, ExecutionException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
-    return runThreads(threadCount, thread -> { do { request.accept(thread); } while (System.nanoTime() < deadlineNanos); });
+    return runThreads(
+        threadCount,
+        thread -> {
+          do {
+            request.accept(thread);
+          } while (System.nanoTime() < deadlineNanos);
+        });
   }
 
-  private Usage runThreads(int count, IntConsumer task) throws InterruptedException, ExecutionException {
+  private Usage runThreads(int count, IntConsumer task)
+      throws InterruptedException, ExecutionException {
     ExecutorService executor = Executors.newFixedThreadPool(count);
     try {
       Usage before = readUsage();
-      for (Future<Object> result : executor.invokeAll(IntStream.range(0, count).mapToObj(thread -> Executors.callable(() -> task.accept(thread))).toList())) { result.get(); }
+      for (Future<Object> result :
+          executor.invokeAll(
+              IntStream.range(0, count)
+                  .mapToObj(thread -> Executors.callable(() -> task.accept(thread)))
+                  .toList())) {
+        result.get();
+      }
       Usage after = readUsage();
-      return new Usage(after.wallSeconds() - before.wallSeconds(), after.serverSeconds() - before.serverSeconds(), after.clientSeconds() - before.clientSeconds());
+      return new Usage(
+          after.wallSeconds() - before.wallSeconds(),
+          after.serverSeconds() - before.serverSeconds(),
+          after.clientSeconds() - before.clientSeconds());
     } finally {
       executor.shutdown();
     }
   }
 
   private Usage readUsage() {
-    return new Usage(System.nanoTime() / 1e9, cluster.readCpuSeconds(), ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0);
+    return new Usage(
+        System.nanoTime() / 1e9,
+        cluster.readCpuSeconds(),
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0);
   }
 
   private static String formatRate(String method, int count, Usage usage) {
-    return String.format(Locale.ROOT, "%s %.0f/s, CPU us/request server=%.0f client=%.0f", method, count / usage.wallSeconds(), 1e6 * usage.serverSeconds() / count, 1e6 * usage.clientSeconds() / count);
+    return String.format(
+        Locale.ROOT,
+        "%s %.0f/s, CPU us/request server=%.0f client=%.0f",
+        method,
+        count / usage.wallSeconds(),
+        1e6 * usage.serverSeconds() / count,
+        1e6 * usage.clientSeconds() / count);
   }
 
   private static String formatThroughput(String method, double gigabytes, Usage usage) {
-    return String.format(Locale.ROOT, "%s %.0f MB/s, CPU s/GB server=%.2f client=%.2f", method, 1000 * gigabytes / usage.wallSeconds(), usage.serverSeconds() / gigabytes, usage.clientSeconds() / gigabytes);
+    return String.format(
+        Locale.ROOT,
+        "%s %.0f MB/s, CPU s/GB server=%.2f client=%.2f",
+        method,
+        1000 * gigabytes / usage.wallSeconds(),
+        usage.serverSeconds() / gigabytes,
+        usage.clientSeconds() / gigabytes);
   }
 }
