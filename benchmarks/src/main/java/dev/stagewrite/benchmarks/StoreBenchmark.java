@@ -80,7 +80,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     Path directory = Files.createTempDirectory("stagewrite-store-benchmark");
     List<StoreCluster> clusters =
         kinds.stream()
-            .map(kind -> new StoreCluster(kind, basePort + PORTS_PER_STORE * kind.ordinal()))
+            .map(kind -> new StoreCluster(kind, basePort + PORTS_PER_STORE * kinds.indexOf(kind)))
             .toList();
     // A hook, so that an interrupted benchmark leaves no processes or data either.
     Runtime.getRuntime()

@@ -13,6 +13,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
@@ -46,6 +47,9 @@ public final class LocalObjectStore implements ObjectStore {
   private static final int BUFFER_BYTES = 256 * 1024;
   // A file lock belongs to the process, so threads need a lock of their own.
   private static final Object PROCESS_LOCK = new Object();
+  private static final int WRITE_ATTEMPT_COUNT = 10;
+  // Covers data/<job>/<hash>, and never reaches far above a table.
+  private static final int PRUNED_DIRECTORY_DEPTH = 2;
   private static final int MAXIMUM_SYNCED_DIRECTORY_COUNT = 10_000;
   private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
   private final Set<Path> syncedDirectories = ConcurrentHashMap.newKeySet();
@@ -118,47 +122,60 @@ public final class LocalObjectStore implements ObjectStore {
 
   @Override
   public Optional<String> putObject(Location location, Payload payload, WriteCondition condition) {
+    // A concurrent delete removes the directory while it is empty.
+    for (int attempt = 0; attempt < WRITE_ATTEMPT_COUNT; attempt++) {
+      Optional<Optional<String>> result = attemptWrite(location, payload, condition);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    throw StagewriteException.of(
+        ErrorCode.FAILURE,
+        "Cannot write %s: its directory or its temporary file was removed %d times",
+        location,
+        WRITE_ATTEMPT_COUNT);
+  }
+
+  /**
+   * Returns the result of the write, or empty if its directory or its temporary file was removed.
+   */
+  private Optional<Optional<String>> attemptWrite(
+      Location location, Payload payload, WriteCondition condition) {
     Path path = location.toPath();
     Path directory = requireNonNull(path.getParent());
     Path temporaryPath = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
     return access(
-            "write",
-            location,
-            () -> {
-              createDirectories(directory);
-              try {
-                try (FileChannel channel =
-                    FileChannel.open(
-                        temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                  for (ByteBuffer buffer : payload.getBuffers()) {
-                    // The JDK copies a heap buffer to a direct buffer of the same size, and keeps
-                    // that.
-                    while (buffer.hasRemaining()) {
-                      int count =
-                          channel.write(
-                              buffer.slice(
-                                  buffer.position(), Math.min(buffer.remaining(), BUFFER_BYTES)));
-                      buffer.position(buffer.position() + count);
-                    }
-                  }
-                  channel.force(true);
+        "write",
+        location,
+        () -> {
+          createDirectories(directory);
+          try {
+            try (FileChannel channel =
+                FileChannel.open(
+                    temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+              for (ByteBuffer buffer : payload.getBuffers()) {
+                // The JDK copies a heap buffer to a direct buffer of the same size, and keeps
+                // that.
+                while (buffer.hasRemaining()) {
+                  int count =
+                      channel.write(
+                          buffer.slice(
+                              buffer.position(), Math.min(buffer.remaining(), BUFFER_BYTES)));
+                  buffer.position(buffer.position() + count);
                 }
-                String etag = describeFile(temporaryPath).etag();
-                boolean isWritten = publishFile(temporaryPath, path, condition);
-                // Also after a refusal: the caller relies on the winner's object, which may not be
-                // synced yet.
-                syncDirectory(directory);
-                return isWritten ? Optional.of(etag) : Optional.<String>empty();
-              } finally {
-                Files.deleteIfExists(temporaryPath);
               }
-            })
-        .orElseThrow(
-            () ->
-                StagewriteException.of(
-                    ErrorCode.FAILURE,
-                    "Cannot write %s: the upload was aborted or its directory was removed",
-                    location));
+              channel.force(true);
+            }
+            String etag = describeFile(temporaryPath).etag();
+            boolean isWritten = publishFile(temporaryPath, path, condition);
+            // Also after a refusal: the caller relies on the winner's object, which may not be
+            // synced yet.
+            syncDirectory(directory);
+            return isWritten ? Optional.of(etag) : Optional.<String>empty();
+          } finally {
+            Files.deleteIfExists(temporaryPath);
+          }
+        });
   }
 
   private boolean publishFile(Path temporaryPath, Path path, WriteCondition condition)
@@ -238,7 +255,24 @@ public final class LocalObjectStore implements ObjectStore {
         failures.add(new DeleteFailure(location, e.toString()));
       }
     }
+    locations.stream()
+        .map(location -> location.toPath().getParent())
+        .distinct()
+        .forEach(LocalObjectStore::pruneDirectories);
     return failures;
+  }
+
+  /** Removes empty directories, which every later listing would have to walk. */
+  private static void pruneDirectories(@Nullable Path deepest) {
+    Path directory = deepest;
+    for (int depth = 0; depth < PRUNED_DIRECTORY_DEPTH; depth++) {
+      if (directory == null
+          || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
+          || !directory.toFile().delete()) {
+        return;
+      }
+      directory = directory.getParent();
+    }
   }
 
   @Override
@@ -337,7 +371,13 @@ public final class LocalObjectStore implements ObjectStore {
     }
     createDirectories(parent);
     if (!isPresent) {
-      Files.createDirectories(directory);
+      try {
+        Files.createDirectory(directory);
+      } catch (FileAlreadyExistsException e) {
+        if (Files.isRegularFile(directory)) {
+          throw e;
+        }
+      }
     }
     syncDirectory(parent);
     if (syncedDirectories.size() >= MAXIMUM_SYNCED_DIRECTORY_COUNT) {

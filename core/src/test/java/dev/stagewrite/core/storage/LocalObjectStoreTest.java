@@ -6,6 +6,8 @@ import dev.stagewrite.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +35,20 @@ class LocalObjectStoreTest extends ObjectStoreContract {
     assertThat(listNames(getRoot(), ObjectStore.Depth.CHILDREN)).containsExactly("job/");
     store.listIncompleteUploads(getRoot()).forEach(store::abortUpload);
     assertThat(leftover).doesNotExist();
+  }
+
+  @Test
+  void removesEmptyDirectoriesWithoutFailingConcurrentWrites() {
+    IntStream.range(0, 300)
+        .parallel()
+        .forEach(
+            index -> {
+              assertThat(putText("data/job/hash/" + index, "text", WriteCondition.IF_ABSENT))
+                  .isPresent();
+              assertThat(store.deleteObjects(List.of(getRoot().resolve("data/job/hash/" + index))))
+                  .isEmpty();
+            });
+    assertThat(directory.resolve("data")).isEmptyDirectory();
   }
 
   @Test

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody {
   // MD5 costs 1.5 CPU seconds per GB, so only a small body gets S3's MD5 ETag without asking.
   private static final int MD5_LIMIT_BYTES = 64 << 10;
-  private static final long PENDING_LIMIT_BYTES = 4 << 20;
+  // The backend buffers by itself, and leaves an append incomplete only as backpressure.
+  private static final long PENDING_LIMIT_BYTES = 256 << 10;
   private final S3Request request;
   private final long sizeBytes;
   private final String payloadHash;

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.peer.PeerServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -38,6 +39,7 @@ public final class S3Server {
                   .createHttpServer(createHttpOptions(options))
                   .exceptionHandler(
                       unused -> registry.counter("stagewrite.s3.connection.failures").increment())
+                  .connectionHandler(PeerServer::configureConnection)
                   .requestHandler(
                       request ->
                           (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
