@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,6 +60,11 @@ public final class StoreBenchmark implements Callable<Integer> {
   @Option(names = "--warmups", description = "The runs before the measured ones.")
   private int warmupCount = 1;
 
+  @Option(
+      names = "--jit-seconds",
+      description = "The further warm-up of the bundled store, whose JIT compiler needs it.")
+  private int jitSeconds = 50;
+
   @Option(names = "--runs", description = "The measured runs.")
   private int runCount = 3;
 
@@ -100,6 +106,11 @@ public final class StoreBenchmark implements Callable<Integer> {
       loads.put(
           cluster.getKind(), new StoreLoad(cluster, threadCount, Duration.ofSeconds(seconds)));
     }
+    for (StoreCluster cluster : clusters) {
+      if (cluster.getKind() == Kind.STAGEWRITE) {
+        warmUpCompiler(cluster);
+      }
+    }
     for (int run = 1 - warmupCount; run <= runCount; run++) {
       for (Map.Entry<Kind, StoreLoad> load : loads.entrySet()) {
         String label =
@@ -115,6 +126,16 @@ public final class StoreBenchmark implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private void warmUpCompiler(StoreCluster cluster)
+      throws InterruptedException, ExecutionException {
+    StoreLoad load = new StoreLoad(cluster, threadCount, Duration.ofSeconds(seconds));
+    for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(jitSeconds);
+        System.nanoTime() < endNanos; ) {
+      System.out.println(
+          "JIT warm-up: " + load.measureSmallObjects() + "; " + load.measureLargeObjects());
+    }
   }
 
   /** Each node leads one group, so the loss of any node is the loss of a leader. */

@@ -59,12 +59,11 @@ public final class StoreLoad {
     Usage writes =
         runUntilDeadline(
             thread ->
-                getClient(thread)
-                    .putObject(
-                        prefix.resolve(thread + "/" + writeCounts[thread]++),
-                        SMALL,
-                        WriteCondition.IF_ABSENT)
-                    .orElseThrow());
+                writeObject(
+                    getClient(thread),
+                    prefix.resolve(thread + "/" + writeCounts[thread]++),
+                    SMALL,
+                    WriteCondition.IF_ABSENT));
     Usage reads =
         runUntilDeadline(
             thread -> {
@@ -97,10 +96,7 @@ public final class StoreLoad {
                 listKeys
                     .apply(thread)
                     .forEach(
-                        key ->
-                            getClient(thread)
-                                .putObject(key, LARGE, WriteCondition.NONE)
-                                .orElseThrow()));
+                        key -> writeObject(getClient(thread), key, LARGE, WriteCondition.NONE)));
     Usage reads =
         runThreads(
             LARGE_THREAD_COUNT,
@@ -147,12 +143,11 @@ public final class StoreLoad {
                   runUntilDeadline(
                       thread -> {
                         long startNanos = System.nanoTime();
-                        client
-                            .putObject(
-                                Location.of("warehouse", UUID.randomUUID().toString()),
-                                SMALL,
-                                WriteCondition.NONE)
-                            .orElseThrow();
+                        writeObject(
+                            client,
+                            Location.of("warehouse", UUID.randomUUID().toString()),
+                            SMALL,
+                            WriteCondition.NONE);
                         longestNanos.accumulate(System.nanoTime() - startNanos);
                       }));
       Thread.sleep(duration.toMillis() / 4);
@@ -162,6 +157,13 @@ public final class StoreLoad {
       executor.shutdown();
     }
     return Duration.ofNanos(longestNanos.get());
+  }
+
+  private static void writeObject(
+      S3ObjectStore client, Location location, Payload payload, WriteCondition condition) {
+    if (client.putObject(location, payload, condition).isEmpty()) {
+      throw new IllegalStateException("The write of " + location + " was refused");
+    }
   }
 
   private S3ObjectStore getClient(int thread) {
