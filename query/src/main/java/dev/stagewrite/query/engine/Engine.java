@@ -42,6 +42,11 @@ public final class Engine implements AutoCloseable {
   private static final Executor INTERRUPT_EXECUTOR =
       CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
 
+  /**
+   * A result that is produced one chunk at a time is still in the CPU cache when it is consumed.
+   */
+  private static final String SINGLE_THREAD_SETTINGS = "SET max_streaming_buffer_size = '1KB'; ";
+
   private final ScratchSpace scratchSpace;
   private final Path directory;
   private final DuckDBConnection connection;
@@ -81,7 +86,8 @@ public final class Engine implements AutoCloseable {
     try {
       // The calendar would otherwise follow the machine's locale.
       execute(
-          "SET max_temp_directory_size = '"
+          (settings.threadCount() == 1 ? SINGLE_THREAD_SETTINGS : "")
+              + "SET max_temp_directory_size = '"
               + spillLimitBytes
               + "B'; SET TimeZone = "
               + Sql.quoteLiteral(settings.timeZone())

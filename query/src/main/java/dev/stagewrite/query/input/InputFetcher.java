@@ -66,6 +66,17 @@ public final class InputFetcher {
 
   /** Fetches the top-level columns {@code columnNames}. Every request checks the pinned ETag. */
   public FetchedInput fetchInput(PinnedInput input, Set<String> columnNames) {
+    return fetchInput(input, columnNames, file -> Optional.of(readFooter(file)));
+  }
+
+  /**
+   * Fetches only the files for which {@code footerReader}, which is called concurrently, returns a
+   * footer.
+   */
+  public FetchedInput fetchInput(
+      PinnedInput input,
+      Set<String> columnNames,
+      Function<InputFile, Optional<ParquetFooter>> footerReader) {
     FileSelector selector = new FileSelector(input, columnNames);
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     try {
@@ -73,17 +84,20 @@ public final class InputFetcher {
         List<InputFile> files =
             input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
         Map<List<SchemaElement>, List<FileSelection>> selectionsBySchema = new LinkedHashMap<>();
-        for (FileSelection selection :
-            environment
-                .parallelism()
-                .withLimit(FOOTER_CONCURRENCY)
-                .map(files, file -> selector.selectParts(file, readFooter(file)))) {
-          if (!selection.rowGroups().isEmpty()) {
-            selectionsBySchema
-                .computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>())
-                .add(selection);
-          }
-        }
+        environment
+            .parallelism()
+            .withLimit(FOOTER_CONCURRENCY)
+            .map(
+                files,
+                file -> footerReader.apply(file).map(footer -> selector.selectParts(file, footer)))
+            .stream()
+            .flatMap(Optional::stream)
+            .filter(selection -> !selection.rowGroups().isEmpty())
+            .forEach(
+                selection ->
+                    selectionsBySchema
+                        .computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>())
+                        .add(selection));
         for (List<FileSelection> selections : selectionsBySchema.values()) {
           fetched.addFile(
               selector.formatSelectList(selections.get(0)),

@@ -95,6 +95,12 @@ public final class InputResolver {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has no columns: all files at %s are empty", name, locations);
     }
+    if (files.stream().allMatch(file -> CsvSource.isCsv(file.location()))) {
+      String attachmentName = "csv-" + attachments.size() + ".parquet";
+      CsvSource source = new CsvSource(environment.store(), engine, name, files, attachmentName);
+      attachments.put(attachmentName, source.getContent());
+      return source;
+    }
     return new ParquetSource(environment, engine, name, locations, files);
   }
 

@@ -19,21 +19,28 @@ public final class InputSplitter {
    * 0 gives one batch for each file. No files give one empty batch.
    */
   public static List<List<InputFile>> splitFiles(List<InputFile> files, long batchSizeBytes) {
+    return combineFiles(
+        batchSizeBytes == 0
+            ? files
+            : files.stream().flatMap(file -> splitFile(file, batchSizeBytes).stream()).toList(),
+        batchSizeBytes);
+  }
+
+  /** Combines small files as {@link #splitFiles} does, and splits none. */
+  public static List<List<InputFile>> combineFiles(List<InputFile> files, long batchSizeBytes) {
     List<List<InputFile>> batches = new ArrayList<>();
     List<InputFile> batch = new ArrayList<>();
     long sizeBytes = 0;
     for (InputFile file : files) {
-      for (InputFile part : batchSizeBytes == 0 ? List.of(file) : splitFile(file, batchSizeBytes)) {
-        if (!batch.isEmpty()
-            && (sizeBytes + part.getReadSizeBytes() > batchSizeBytes
-                || batch.size() == MAXIMUM_BATCH_FILE_COUNT)) {
-          batches.add(batch);
-          batch = new ArrayList<>(1);
-          sizeBytes = 0;
-        }
-        batch.add(part);
-        sizeBytes += part.getReadSizeBytes();
+      if (!batch.isEmpty()
+          && (sizeBytes + file.getReadSizeBytes() > batchSizeBytes
+              || batch.size() == MAXIMUM_BATCH_FILE_COUNT)) {
+        batches.add(batch);
+        batch = new ArrayList<>(1);
+        sizeBytes = 0;
       }
+      batch.add(file);
+      sizeBytes += file.getReadSizeBytes();
     }
     batches.add(batch);
     return batches;

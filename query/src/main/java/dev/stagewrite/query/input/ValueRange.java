@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * date or timestamp, the seconds since the epoch) or the UTF-8 bytes of a string; null is unknown.
  * A bound need not be a value of the column, so truncated bounds are valid.
  */
-record ValueRange(
+public record ValueRange(
     @Nullable Object lower, @Nullable Object upper, boolean mayHaveNull, boolean mayHaveValue) {
   static final ValueRange UNKNOWN = new ValueRange(null, null, true, true);
   static final ValueRange ALL_NULL = new ValueRange(null, null, true, false);
@@ -40,7 +40,7 @@ record ValueRange(
    * Reads a row group's statistics. The deprecated min and max, whose order is undefined, are
    * ignored.
    */
-  static ValueRange of(ParquetField field, RowGroup rowGroup) {
+  public static ValueRange of(ParquetField field, RowGroup rowGroup) {
     SchemaElement element = field.getRoot();
     Statistics statistics =
         rowGroup.getColumns().get(field.firstLeafIndex()).getMeta_data().getStatistics();

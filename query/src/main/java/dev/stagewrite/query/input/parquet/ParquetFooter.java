@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -147,6 +149,28 @@ public final class ParquetFooter {
                 || column.getData_page_offset() == 0)
         ? dictionaryOffset
         : column.getData_page_offset();
+  }
+
+  /** Reads the rest of the object, and returns the CRC32C of all of its bytes. */
+  public int computeCrc32c() {
+    CRC32C checksum = new CRC32C();
+    AtomicLong nextPosition = new AtomicLong();
+    if (tailOffset > 0) {
+      store.readRange(
+          location,
+          etag,
+          0,
+          tailOffset,
+          (position, data) -> {
+            // A retry delivers some bytes again.
+            data.position(
+                data.position() + (int) Math.min(data.remaining(), nextPosition.get() - position));
+            nextPosition.addAndGet(data.remaining());
+            checksum.update(data);
+          });
+    }
+    checksum.update(tail);
+    return (int) checksum.getValue();
   }
 
   /** Returns whether the bytes from {@code offset} need no further request. */

@@ -1,0 +1,108 @@
+package dev.stagewrite.query.input;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.csv.CsvParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Small CSV files, parsed once into one Parquet file that is stored with the plan. */
+final class CsvSource implements InputSource {
+  static final long SIZE_LIMIT_BYTES = 256_000_000;
+  private static final Pattern NAME_PATTERN = Pattern.compile("(?is).*\\.(csv|tsv)");
+
+  private final PinnedInput input;
+  private final Payload content;
+
+  CsvSource(
+      ObjectStore store,
+      Engine engine,
+      String name,
+      List<ObjectInfo> files,
+      String attachmentName) {
+    long sizeBytes = files.stream().mapToLong(ObjectInfo::sizeBytes).sum();
+    if (sizeBytes > SIZE_LIMIT_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "CSV input '%s' has %d bytes, above the limit of %d; convert it to Parquet",
+          name, sizeBytes, SIZE_LIMIT_BYTES);
+    }
+    Path path = engine.getDirectory().resolve("converted.parquet");
+    try (CsvParser parser = new CsvParser(engine)) {
+      for (ObjectInfo file : files) {
+        parser.addFile(
+            file.location(),
+            store.readBytes(file.location(), file.etag(), 0, (int) file.sizeBytes()));
+      }
+      String sql = parser.formatTypedSelect(name);
+      engine.execute(
+          "COPY ("
+              + sql
+              + ") TO "
+              + Sql.quoteLiteral(path)
+              + " (FORMAT parquet, COMPRESSION zstd)");
+      content = Payload.of(Files.readAllBytes(path));
+      input =
+          PinnedInput.ofParquet(
+              name,
+              engine.describeQuery(sql),
+              List.of(
+                  new InputFile(
+                      files.get(0).location(),
+                      Files.size(path),
+                      null,
+                      Map.of(),
+                      null,
+                      null,
+                      List.of(0L),
+                      attachmentName)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Engine.deleteRecursively(path);
+    }
+  }
+
+  static boolean isCsv(Location location) {
+    return NAME_PATTERN.matcher(location.uri()).matches();
+  }
+
+  Payload getContent() {
+    return content;
+  }
+
+  @Override
+  public List<Column> getColumns() {
+    return input.columns();
+  }
+
+  @Override
+  public long sumSizeBytes() {
+    return input.sumSizeBytes();
+  }
+
+  @Override
+  public List<String> getPartitionColumns() {
+    return List.of();
+  }
+
+  @Override
+  public boolean isTable(Location table) {
+    return false;
+  }
+
+  @Override
+  public PinnedInput pinInput(List<InputFilter> filters) {
+    return input;
+  }
+}

@@ -1,0 +1,5 @@
+/** Parses small CSV files with DuckDB's reader, and refuses those that can be read in two ways. */
+@NullMarked
+package dev.stagewrite.query.input.csv;
+
+import org.jspecify.annotations.NullMarked;

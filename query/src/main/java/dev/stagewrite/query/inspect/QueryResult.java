@@ -1,0 +1,53 @@
+package dev.stagewrite.query.inspect;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first rows of a query.
+ *
+ * @param rows each value is null, a Boolean, an integer, a finite Double, or otherwise DuckDB's
+ *     text form, which keeps decimals exact
+ * @param isTruncated whether the query has more rows
+ */
+public record QueryResult(
+    List<Column> columns, List<Map<String, @Nullable Object>> rows, boolean isTruncated) {
+  /** Runs one SELECT statement and reads at most {@code rowLimit} rows. */
+  static QueryResult read(Engine engine, String sql, int rowLimit) {
+    String source = "FROM query(" + Sql.quoteLiteral(sql) + ")";
+    List<Column> columns = engine.describeQuery(source);
+    List<Map<String, @Nullable Object>> rows =
+        engine.query(
+            "SELECT CAST(COLUMNS(*) AS VARCHAR) " + source + " LIMIT " + (rowLimit + 1L),
+            row -> {
+              Map<String, @Nullable Object> values = new LinkedHashMap<>();
+              for (int index = 0; index < columns.size(); index++) {
+                String text = row.getString(index + 1);
+                values.put(
+                    columns.get(index).name(),
+                    text == null ? null : parseValue(columns.get(index).type(), text));
+              }
+              return values;
+            });
+    return new QueryResult(
+        columns, rows.subList(0, Math.min(rowLimit, rows.size())), rows.size() > rowLimit);
+  }
+
+  private static Object parseValue(String type, String text) {
+    return switch (type) {
+      case "BOOLEAN" -> Boolean.valueOf(text);
+      case "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER" ->
+          Long.valueOf(text);
+      case "UBIGINT", "HUGEINT", "UHUGEINT" -> new BigInteger(text);
+      case "FLOAT", "DOUBLE" ->
+          text.endsWith("nan") || text.endsWith("inf") ? text : Double.valueOf(text);
+      default -> text;
+    };
+  }
+}

@@ -1,0 +1,184 @@
+package dev.stagewrite.query.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.plan.QueryPlanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InspectionTest {
+  private static final String SQL =
+      "SELECT id, (id * 0.5)::DECIMAL(9,2) AS total, [id]::UTINYINT[] AS ids, {'at': make_timestamp(id)::TIMESTAMPTZ} AS stamp, id::HUGEINT AS wide FROM events";
+  private final Environment environment = Environment.of(new LocalObjectStore());
+  private final TableVerifier verifier = new TableVerifier(environment);
+  private final TableQuery query = new TableQuery(environment);
+  @TempDir Path root;
+  private Location table;
+
+  @BeforeEach
+  void writeInput() throws IOException {
+    table = Location.of(root.resolve("in voices"));
+    Path directory = Files.createDirectory(root.resolve("events"));
+    try (Engine engine = new Engine(root, 1)) {
+      for (int index = 0; index < 3; index++) {
+        Path path = engine.getDirectory().resolve(index + ".parquet");
+        engine.execute(
+            "COPY (SELECT range * 3 + "
+                + index
+                + " AS id FROM range(10)) TO "
+                + Sql.quoteLiteral(path));
+        Files.move(path, directory.resolve(path.getFileName()));
+      }
+    }
+  }
+
+  private QueryRequest createRequest(String jobId, String sql) {
+    return QueryRequest.of(
+            jobId, table, sql, Map.of("events", List.of(Location.of(root.resolve("events")))))
+        .withBatchSizeBytes(0L);
+  }
+
+  private Job stageJob(QueryRequest request) {
+    Job job = new QueryPlanner(environment).openJob(request).job();
+    try (BatchRunner runner = new BatchRunner(job, root)) {
+      IntStream.range(0, job.getPlan().batchCount())
+          .forEach(index -> runner.runBatch(index, () -> {}));
+    }
+    return job;
+  }
+
+  private void publishJob(QueryRequest request) {
+    new Committer(stageJob(request)).commitJob();
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    try (Stream<Path> paths = Files.walk(table.toPath())) {
+      return paths.filter(path -> path.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+
+  @Test
+  void checksumIgnoresLayoutAndDetectsOtherRows() {
+    publishJob(createRequest("first", "SELECT id % 4 AS a, id AS b FROM events"));
+    publishJob(
+        createRequest("partitioned", "SELECT id % 4 AS a, id AS b FROM events")
+            .withPartitionBy(List.of("a")));
+    publishJob(createRequest("permuted", "SELECT id % 4 AS a, 29 - id AS b FROM events"));
+    publishJob(createRequest("empty", "SELECT id FROM events WHERE id < 0"));
+    List<VerificationReport> reports =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(version -> verifier.verifyTable(table, version, true).requireValid())
+            .toList();
+    assertThat(reports).extracting(VerificationReport::rowCount).containsExactly(30L, 30L, 30L, 0L);
+    assertThat(reports.get(0).rowChecksum())
+        .isEqualTo(reports.get(1).rowChecksum())
+        .isNotEqualTo(reports.get(2).rowChecksum());
+  }
+
+  @Test
+  void rerunOfAppendComparesOnlyTheRowsOfItsJob() {
+    publishJob(createRequest("first", SQL).withTimeZone("Asia/Tokyo"));
+    publishJob(
+        createRequest("second", SQL + " WHERE id < 5 -- comment").withMode(WriteMode.APPEND));
+    assertThat(verifier.verifyTable(table, 1L, true).problems()).isEmpty();
+    VerificationReport report = verifier.verifyTable(table, null, true).requireValid();
+    assertThat(List.of(report.rowCount(), report.rerun().rowCount())).containsExactly(35L, 5L);
+  }
+
+  @Test
+  void rerunDetectsDifferentRows() {
+    publishJob(createRequest("random", "SELECT id, random() AS noise FROM events"));
+    assertThat(verifier.verifyTable(table, null, false).isValid()).isTrue();
+    assertThatThrownBy(verifier.verifyTable(table, null, true)::requireValid)
+        .hasMessageContaining("unsplit query")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
+  }
+
+  @Test
+  void namesEveryDamagedFile() throws IOException {
+    publishJob(createRequest("first", SQL));
+    List<Path> files = listFiles(".parquet");
+    byte[] content = Files.readAllBytes(files.get(0));
+    content[30] ^= 1;
+    Files.write(files.get(0), content);
+    Files.write(files.get(1), new byte[1], StandardOpenOption.APPEND);
+    Files.delete(files.get(2));
+    assertThat(verifier.verifyTable(table, null, false).problems())
+        .satisfiesExactly(
+            problem -> assertThat(problem).contains(files.get(0) + " has crc32c"),
+            problem -> assertThat(problem).contains(files.get(1) + " has sizeBytes"),
+            problem -> assertThat(problem).contains(files.get(2) + " does not exist"));
+    Files.delete(listFiles(".checksums").get(0));
+    assertThat(verifier.verifyTable(table, null, false).problems())
+        .anyMatch(problem -> problem.contains(".checksums"));
+  }
+
+  @Test
+  void queriesAnyVersionUnderBothNames() {
+    publishJob(createRequest("first", "SELECT id, (id * 0.5)::DECIMAL(9,2) AS total FROM events"));
+    publishJob(createRequest("second", "SELECT 'x' AS other FROM events WHERE id = 1"));
+    assertThat(
+            query
+                .runQuery(
+                    table, 1L, "SELECT count(*) AS n, sum(total) AS total FROM \"in voices\";")
+                .rows())
+        .containsExactly(Map.of("n", 30L, "total", "217.50"));
+    QueryResult result = query.runQuery(table, 1L, "FROM t ORDER BY id DESC -- all columns", 1);
+    assertThat(result.rows()).containsExactly(Map.of("id", 29L, "total", "14.50"));
+    assertThat(result.isTruncated()).isTrue();
+    assertThat(query.runQuery(table, null, "FROM t").rows()).containsExactly(Map.of("other", "x"));
+    for (String sql :
+        List.of(
+            "SELECT id FROM t",
+            "DROP VIEW t",
+            "SELECT 1; SELECT 2",
+            "FROM " + Sql.quoteLiteral(root.resolve("events/0.parquet")))) {
+      assertThatThrownBy(() -> query.runQuery(table, null, sql))
+          .as(sql)
+          .extracting(StagewriteException::getCodeOf)
+          .isEqualTo(ErrorCode.INVALID_INPUT);
+    }
+  }
+
+  @Test
+  void checkSeesRowsOfAllBatchesAndShowsSamples() {
+    Job passing =
+        stageJob(
+            createRequest("passing", SQL)
+                .withChecks(
+                    List.of("FROM t WHERE total < 0", "SELECT 1 FROM t HAVING count(*) <> 30")));
+    StagedResultChecker.checkStagedResult(passing, new Committer(passing));
+    Job failing =
+        stageJob(
+            createRequest("failing", SQL)
+                .withChecks(List.of("FROM t WHERE total < 0", "FROM t WHERE id = 29")));
+    assertThatThrownBy(() -> StagedResultChecker.checkStagedResult(failing, new Committer(failing)))
+        .hasMessageContainingAll("'failing'", "id = 29", "\"total\":\"14.50\"")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
+  }
+}
