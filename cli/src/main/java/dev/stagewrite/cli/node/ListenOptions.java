@@ -34,19 +34,9 @@ final class ListenOptions {
     }
   }
 
-  /**
-   * Blocks until the process is told to stop, and runs {@code stopAction} before it exits with code
-   * 0.
-   */
+  /** Blocks until the process is told to stop, and runs {@code stopAction} before it exits. */
   static void runUntilTerminated(Runnable stopAction) throws InterruptedException {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  stopAction.run();
-                  Runtime.getRuntime().halt(0);
-                },
-                "stagewrite-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(stopAction, "stagewrite-shutdown"));
     Thread.currentThread().join();
   }
 }

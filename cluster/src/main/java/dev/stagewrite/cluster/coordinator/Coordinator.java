@@ -207,6 +207,7 @@ public final class Coordinator
 
     void attachTerm(@Nullable JobManager current) {
       termReceiver = current == null ? null : current.getScheduler().acceptConnection(sender);
+      // Only now, because the worker answers a new epoch with its one registration.
       sender.accept(CoordinatorMessage.ofHeartbeat(epoch));
     }
 

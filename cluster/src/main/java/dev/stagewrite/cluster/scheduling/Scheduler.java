@@ -54,9 +54,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     this.lastTickNanos = nanoClock.getAsLong();
   }
 
+  /** The worker registers once the caller has told it the epoch. */
   @Override
   public Receiver<WorkerMessage> acceptConnection(Consumer<CoordinatorMessage> sender) {
-    sender.accept(CoordinatorMessage.ofHeartbeat(epoch));
     return new Receiver<>() {
       private @Nullable WorkerSession worker;
 
