@@ -6,6 +6,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.output.ResultWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +40,8 @@ public record QueryRequest(
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
   /** The default of {@code targetFileSizeBytes}. */
-  public static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 512_000_000;
+  public static final long DEFAULT_TARGET_FILE_SIZE_BYTES =
+      ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES;
 
   /** Refuses sizes that are out of range. */
   public QueryRequest {

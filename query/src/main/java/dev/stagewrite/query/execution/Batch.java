@@ -1,54 +1,209 @@
 package dev.stagewrite.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.exchange.Exchange;
+import dev.stagewrite.query.exchange.FetchedBucket;
+import dev.stagewrite.query.exchange.MapOutput;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.output.EncodedFile;
+import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.QueryPlan;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of one batch, in three phases that the caller runs in order: fetch, compute and
- * stage. Each phase may run on another thread, and only the compute phase occupies the runner's
- * engine.
+ * stage. Each phase may run on another thread. Only the compute phase needs a processor, and only
+ * the other two wait for the store.
  */
 public final class Batch implements AutoCloseable {
+  private static final long MAXIMUM_WAITING_BYTES = 64_000_000;
   private final BatchRunner runner;
+  private final QueryPlan plan;
   private final Attempt attempt;
   private final BatchInput input;
 
+  /** Negative for a map batch; otherwise a reducer's bucket, if the job has an exchange. */
+  private final int bucket;
+
+  private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
+  private final List<EncodedFile> resultFiles = new ArrayList<>();
+  private Phase nextPhase = Phase.FETCH;
+  private List<FetchedInput> fetchedInputs = List.of();
+  private @Nullable FetchedInput fetchedFiles;
+  private @Nullable FetchedBucket fetchedBucket;
+  private @Nullable MapOutput mapOutput;
+  private boolean isClosed;
+  private final AtomicLong outputSizeBytes = new AtomicLong();
   private volatile boolean isCancelled;
 
-  Batch(BatchRunner runner, Attempt attempt, BatchInput input) {
-    this.input = input;
-    this.runner = runner;
-    this.attempt = attempt;
+  private enum Phase {
+    FETCH,
+    COMPUTE,
+    STAGE,
+    NONE
   }
 
-  /** Returns the bytes of the split input that the batch covers. */
+  Batch(BatchRunner runner, Attempt attempt, BatchInput input) {
+    this.runner = runner;
+    this.plan = runner.getPlan();
+    this.attempt = attempt;
+    this.input = input;
+    this.bucket = attempt.getBatchIndex() - runner.getJob().getPlan().intermediateBatchCount();
+  }
+
+  /** Returns the bytes of the split input that the batch covers; 0 for a reducer. */
   public long getInputSizeBytes() {
     return input.sumSizeBytes();
   }
 
-  /** Returns the size of the files that wait for the stage phase; the compute phase uploads all. */
+  /** Returns the size of the files that the compute phase produced. */
   public long getOutputSizeBytes() {
-    return 0;
+    return outputSizeBytes.get();
   }
 
   /** Names the batch's input, for error messages. */
   public String describeInput() {
-    return input.describeInput();
+    return plan.exchange() != null && bucket >= 0
+        ? "bucket " + bucket + " of the exchange"
+        : input.describeInput();
   }
 
-  /** Copies the batch's input to local files. */
-  public void fetchInput() {
-    checkNotCancelled();
+  /**
+   * Copies the batch's input to local files. A reducer throws FRAGMENTS_MISSING unless all map
+   * batches are staged.
+   */
+  public synchronized void fetchInput() {
+    runPhase(
+        Phase.FETCH,
+        () -> {
+          PinnedInput splitInput = plan.splitInput();
+          Exchange exchange = plan.exchange();
+          fetchedInputs = new ArrayList<>(runner.fetchSmallInputs());
+          if (exchange != null && bucket >= 0) {
+            fetchedBucket =
+                FetchedBucket.fetchBucket(
+                    runner.getJob().getTable().getEnvironment(),
+                    runner.getScratchSpace(),
+                    exchange,
+                    runner.getMapIndex(),
+                    bucket,
+                    this::checkNotCancelled);
+          } else if (splitInput != null) {
+            fetchedFiles =
+                InputViews.fetchColumns(
+                    runner.getFetcher(),
+                    splitInput.withFiles(input.files()),
+                    plan.getColumnsRead(splitInput));
+            fetchedInputs.add(fetchedFiles);
+          }
+        });
   }
 
-  /** Runs the query and writes local files. Waits while another batch of the runner computes. */
-  public void computeResult() {
-    checkNotCancelled();
-    runner.computeResult(attempt, input);
+  /** Runs the query, or partitions the rows if this is a map batch, and frees the fetched input. */
+  public synchronized void computeResult() {
+    runPhase(
+        Phase.COMPUTE,
+        () -> {
+          Engine engine = runner.acquireEngine();
+          boolean hasSucceeded = false;
+          try {
+            runningEngine.set(engine);
+            checkNotCancelled();
+            runQuery(engine);
+            hasSucceeded = true;
+          } catch (StagewriteException e) {
+            throw explainFailure(e);
+          } finally {
+            // Whoever takes the engine out of the reference owns it, so cancel() never hits a later
+            // batch.
+            if (runningEngine.getAndSet(null) != null && hasSucceeded) {
+              runner.releaseEngine(engine);
+            } else {
+              engine.close();
+            }
+          }
+          closeInput();
+        });
+  }
+
+  private void runQuery(Engine engine) {
+    PinnedInput splitInput = plan.splitInput();
+    if (splitInput != null) {
+      String rows =
+          fetchedBucket != null
+              ? fetchedBucket.renderSelect()
+              : requireNonNull(fetchedFiles).getSelectSql();
+      KeyRange keyRange = input.keyRange();
+      InputViews.createView(
+          engine,
+          splitInput,
+          plan.getColumnsRead(splitInput),
+          keyRange == null ? rows : "FROM (" + rows + ") WHERE " + keyRange.renderCondition());
+    }
+    if (bucket < 0) {
+      mapOutput =
+          MapOutput.computeOutput(
+              engine,
+              runner.getScratchSpace(),
+              requireNonNull(plan.exchange()),
+              requireNonNull(splitInput));
+      outputSizeBytes.set(mapOutput.getSizeBytes());
+    } else {
+      ResultWriter.encodeResult(
+          engine,
+          plan.sql(),
+          runner.getJob().getSpec(),
+          plan.targetFileSizeBytes(),
+          this::addResultFile);
+    }
+  }
+
+  /** Keeps a file for the stage phase, unless so much is waiting that the heap could run out. */
+  private void addResultFile(EncodedFile file) {
+    outputSizeBytes.addAndGet(file.payload().getSizeBytes());
+    resultFiles.add(file);
+    if (resultFiles.stream().mapToLong(waiting -> waiting.payload().getSizeBytes()).sum()
+        > MAXIMUM_WAITING_BYTES) {
+      uploadResultFiles();
+    }
+  }
+
+  private void uploadResultFiles() {
+    runner
+        .getJob()
+        .getTable()
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            resultFiles,
+            file -> {
+              checkNotCancelled();
+              file.upload(attempt);
+            });
+    resultFiles.clear();
+  }
+
+  private StagewriteException explainFailure(StagewriteException failure) {
+    StagewriteException explained = failure;
+    for (FetchedInput fetched : fetchedInputs) {
+      explained = fetched.explainFailure(explained);
+    }
+    return explained;
   }
 
   /**
@@ -57,16 +212,65 @@ public final class Batch implements AutoCloseable {
    * @param beforeStaging runs after the files are written and before the record is
    * @return the record that won; empty if the job has ended
    */
-  public Optional<Fragment> stageResult(Runnable beforeStaging) {
-    checkNotCancelled();
-
+  public synchronized Optional<Fragment> stageResult(Runnable beforeStaging) {
+    runPhase(
+        Phase.STAGE,
+        () -> {
+          uploadResultFiles();
+          if (mapOutput != null) {
+            mapOutput.uploadFile(attempt);
+          }
+        });
     beforeStaging.run();
-    return attempt.stageFragment();
+    checkNotCancelled();
+    return attempt.stageFragment(mapOutput == null ? null : mapOutput.describeSegments());
   }
 
-  /** Makes the running phase and all later ones fail. Any thread may call it. */
+  /**
+   * Runs a phase at most once, and only after the one before it succeeded, so that a partial result
+   * is never staged.
+   */
+  private void runPhase(Phase phase, Runnable action) {
+    checkNotCancelled();
+    if (nextPhase != phase) {
+      throw new IllegalStateException(
+          "Batch "
+              + attempt.getBatchIndex()
+              + " cannot run phase "
+              + phase
+              + "; the next phase is "
+              + nextPhase);
+    }
+    nextPhase = Phase.NONE;
+    try {
+      action.run();
+    } catch (StagewriteException | UncheckedIOException e) {
+      checkNotCancelled();
+      throw new StagewriteException(
+          e instanceof StagewriteException failure ? failure.getCode() : ErrorCode.FAILURE,
+          "Batch "
+              + attempt.getBatchIndex()
+              + " ("
+              + describeInput()
+              + ") failed: "
+              + e.getMessage(),
+          e);
+    }
+    nextPhase =
+        switch (phase) {
+          case FETCH -> Phase.COMPUTE;
+          case COMPUTE -> Phase.STAGE;
+          default -> Phase.NONE;
+        };
+  }
+
+  /** Interrupts the query and makes all later phases fail. Any thread may call it. */
   public void cancel() {
     isCancelled = true;
+    Engine engine = runningEngine.getAndSet(null);
+    if (engine != null) {
+      engine.cancel();
+    }
   }
 
   private void checkNotCancelled() {
@@ -76,9 +280,35 @@ public final class Batch implements AutoCloseable {
     }
   }
 
-  /** Deletes the local files. */
+  private void closeInput() {
+    if (fetchedFiles != null) {
+      fetchedFiles.close();
+      fetchedFiles = null;
+    }
+    if (fetchedBucket != null) {
+      fetchedBucket.close();
+      fetchedBucket = null;
+    }
+  }
+
+  /** Cancels a running phase, waits for it, and deletes the local files. */
   @Override
   public void close() {
     cancel();
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      try {
+        resultFiles.clear();
+        closeInput();
+        if (mapOutput != null) {
+          mapOutput.close();
+        }
+      } finally {
+        runner.releaseReference();
+      }
+    }
   }
 }

@@ -1,48 +1,75 @@
 package dev.stagewrite.query.execution;
 
-import static java.util.Objects.requireNonNull;
-
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
-import dev.stagewrite.query.input.InputLoader;
+import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.query.exchange.MapIndex;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs batches of one job. Thread-safe: each batch that computes takes a single-threaded engine
- * from a pool.
+ * from a pool, so the caller bounds the number of engines by bounding the concurrent calls of
+ * {@link Batch#computeResult}.
  */
 public final class BatchRunner implements AutoCloseable {
   private final Job job;
   private final QueryPlan plan;
   private final EngineSettings settings;
-  private final Queue<Engine> idleEngines = new LinkedBlockingQueue<>();
-  private volatile boolean isClosed;
+  private final InputFetcher fetcher;
+  private final MapIndex mapIndex;
+  private final ScratchSpace scratchSpace;
+  private final Deque<Engine> idleEngines = new ConcurrentLinkedDeque<>();
+  private final List<FetchedInput> smallInputs = new ArrayList<>();
+
+  /**
+   * Counts the runner itself and each open batch. The last one to close frees the shared resources.
+   */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
   /**
    * Keeps local files below {@code scratchRoot}, and gives each engine the default memory limit.
    */
   public BatchRunner(Job job, Path scratchRoot) {
-    this(job, scratchRoot, EngineSettings.of(scratchRoot, 1).memoryLimitBytes());
+    this(job, EngineSettings.of(scratchRoot, 1));
   }
 
   /**
    * Keeps local files below {@code scratchRoot}; an engine spills above {@code memoryLimitBytes}.
    */
   public BatchRunner(Job job, Path scratchRoot, long memoryLimitBytes) {
+    this(job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes));
+  }
+
+  private BatchRunner(Job job, EngineSettings settings) {
     this.job = job;
     this.plan = QueryPlan.of(job);
-    this.settings = EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes);
+    this.settings = settings;
+    this.fetcher =
+        new InputFetcher(
+            job.getTable().getEnvironment(), settings.scratchRoot(), job::getAttachment);
+    this.mapIndex = new MapIndex(job);
+    this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
   }
 
   /**
@@ -61,50 +88,94 @@ public final class BatchRunner implements AutoCloseable {
 
   /** Starts a new attempt, whose phases the caller runs. */
   public Batch createBatch(int batchIndex) {
-    return new Batch(
-        this, job.startAttempt(batchIndex), job.readBatchInput(batchIndex, BatchInput.class));
+    return createBatch(batchIndex, job.readBatchInput(batchIndex, JsonNode.class));
   }
 
-  void computeResult(Attempt attempt, BatchInput input) {
-    int batchIndex = attempt.getBatchIndex();
+  /**
+   * Starts a new attempt without reading the plan's chunk; {@code storedInput} is what {@link
+   * Job#readBatchInput} returns.
+   */
+  public Batch createBatch(int batchIndex, JsonNode storedInput) {
+    BatchInput input = Json.MAPPER.convertValue(storedInput, BatchInput.class);
+    Attempt attempt = job.startAttempt(batchIndex);
+    if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Cannot start batch %d: the runner of job '%s' is closed",
+          batchIndex,
+          job.getId());
+    }
+    return new Batch(this, attempt, input);
+  }
+
+  Job getJob() {
+    return job;
+  }
+
+  QueryPlan getPlan() {
+    return plan;
+  }
+
+  InputFetcher getFetcher() {
+    return fetcher;
+  }
+
+  MapIndex getMapIndex() {
+    return mapIndex;
+  }
+
+  ScratchSpace getScratchSpace() {
+    return scratchSpace;
+  }
+
+  /** Returns the small inputs, which the first call fetches. */
+  synchronized List<FetchedInput> fetchSmallInputs() {
+    while (smallInputs.size() < plan.smallInputs().size()) {
+      PinnedInput input = plan.smallInputs().get(smallInputs.size());
+      smallInputs.add(InputViews.fetchColumns(fetcher, input, plan.getColumnsRead(input)));
+    }
+    return smallInputs;
+  }
+
+  /** Returns an engine in which the small inputs are visible. The caller releases or closes it. */
+  Engine acquireEngine() {
     Engine idleEngine = idleEngines.poll();
-    Engine engine = idleEngine != null ? idleEngine : new Engine(settings);
-
+    if (idleEngine != null) {
+      return idleEngine;
+    }
+    Engine engine = plan.session().openEngine(settings);
     try {
-      for (int index = 0; idleEngine == null && index < plan.smallInputs().size(); index++) {
-        loadInput(engine, plan.smallInputs().get(index), "small-" + index);
+      List<FetchedInput> fetchedInputs = fetchSmallInputs();
+      for (int index = 0; index < fetchedInputs.size(); index++) {
+        PinnedInput input = plan.smallInputs().get(index);
+        InputViews.createView(
+            engine, input, plan.getColumnsRead(input), fetchedInputs.get(index).getSelectSql());
       }
-      loadInput(engine, plan.splitInput().withFiles(input.files()), "batch");
-      ResultWriter.writeResult(engine, plan.sql(), job.getSpec(), attempt);
-    } catch (StagewriteException e) {
+      return engine;
+    } catch (RuntimeException e) {
       engine.close();
-      throw new StagewriteException(
-          e.getCode(),
-          "Batch " + batchIndex + " (" + input.describeInput() + ") failed: " + e.getMessage(),
-          e);
-    }
-    idleEngines.add(engine);
-    if (isClosed) {
-      close();
+      throw e;
     }
   }
 
-  private void loadInput(Engine engine, PinnedInput input, String directoryName) {
-    Path directory = engine.getDirectory().resolve(directoryName);
-    Engine.deleteRecursively(directory);
-    InputLoader.loadInput(
-        job.getTable().getEnvironment(),
-        engine,
-        input,
-        requireNonNull(plan.columnsRead().get(input.name())),
-        directory);
+  void releaseEngine(Engine engine) {
+    idleEngines.push(engine);
   }
 
+  void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      try (scratchSpace) {
+        idleEngines.forEach(Engine::close);
+        smallInputs.forEach(FetchedInput::close);
+      }
+    }
+  }
+
+  /** Frees the engines and the local files, as soon as no batch is open. */
   @Override
   public void close() {
-    isClosed = true;
-    for (Engine engine = idleEngines.poll(); engine != null; engine = idleEngines.poll()) {
-      engine.close();
+    if (!isClosed.getAndSet(true)) {
+      releaseReference();
     }
   }
 }

@@ -2,18 +2,30 @@ package dev.stagewrite.query.plan;
 
 import dev.stagewrite.query.input.InputFile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The part of the split input that one batch reads. */
-public record BatchInput(List<InputFile> files) {
+/**
+ * The part of the split input that one batch reads. A reducer has no files.
+ *
+ * @param keyRange the keys that belong to the batch, if its files also hold keys of other batches
+ */
+public record BatchInput(List<InputFile> files, @Nullable KeyRange keyRange) {
+  /** Returns a batch of all rows of {@code files}. */
+  public static BatchInput of(List<InputFile> files) {
+    return new BatchInput(files, null);
+  }
+
   /** Returns the number of input bytes that the batch covers. */
   public long sumSizeBytes() {
-    return files.stream().mapToLong(InputFile::sizeBytes).sum();
+    return files.stream().mapToLong(InputFile::getReadSizeBytes).sum();
   }
 
   /** Names the input, for error messages. */
   public String describeInput() {
-    return files.size() == 1
-        ? files.get(0).location().uri()
-        : files.size() + " files from " + files.get(0).location();
+    return switch (files.size()) {
+      case 0 -> "no input files";
+      case 1 -> files.get(0).location().uri();
+      default -> files.size() + " files from " + files.get(0).location();
+    };
   }
 }

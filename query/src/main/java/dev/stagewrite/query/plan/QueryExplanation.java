@@ -4,16 +4,20 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A plan as {@code --dry-run} shows it.
  *
  * @param reason why the query has its class
- * @param key the column that a key-local query is divided by
+ * @param method how the rows of the split input reach their batches
+ * @param key the columns that a key-local query is divided by, separated by commas
  * @param batchCount all batches, map batches included
  * @param mapBatchCount the batches that feed the exchange; 0 without an exchange
  * @param schema the output columns, with their Iceberg types
@@ -21,24 +25,29 @@ import org.jspecify.annotations.Nullable;
 public record QueryExplanation(
     QueryClass queryClass,
     String reason,
+    String method,
     @Nullable String key,
-    String splitInput,
+    @Nullable String splitInput,
     int batchCount,
     int mapBatchCount,
     List<Column> schema,
     Map<String, Set<String>> columnsRead) {
   static QueryExplanation of(JobDefinition definition) {
     QueryPlan plan = Json.MAPPER.convertValue(definition.producer(), QueryPlan.class);
+    PinnedInput splitInput = plan.splitInput();
+    Map<String, Set<String>> columnsRead = new TreeMap<>();
+    plan.columnsRead().forEach((name, columns) -> columnsRead.put(name, new TreeSet<>(columns)));
     return new QueryExplanation(
         plan.queryClass(),
         plan.reason(),
-        plan.key(),
-        plan.splitInput().name(),
+        plan.method(),
+        plan.keyColumns().isEmpty() ? null : String.join(",", plan.keyColumns()),
+        splitInput == null ? null : splitInput.name(),
         definition.batchInputs().size(),
         definition.intermediateBatchCount(),
         definition.definition().parseSpec().schema().columns().stream()
             .map(field -> new Column(field.name(), field.type().toString()))
             .toList(),
-        plan.columnsRead());
+        columnsRead);
   }
 }

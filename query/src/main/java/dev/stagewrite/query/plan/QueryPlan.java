@@ -1,9 +1,12 @@
 package dev.stagewrite.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
@@ -16,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a stored plan that all batches of a query share.
  *
- * @param sql one SELECT without a trailing semicolon, which can be put in parentheses
+ * @param sql one SELECT without a terminator, which can be put in parentheses
  * @param reason why the query has its class
- * @param key the column of the split input that a key-local query is divided by
- * @param splitInput the input that is divided into batches, without its files
+ * @param method how the rows of the split input reach their batches, in words for the user
+ * @param keyColumns the columns of the split input that a key-local query is divided by
+ * @param splitInput the input that is divided into batches, without its files; null if the query
+ *     reads no input that can be divided
  * @param smallInputs the inputs that every batch reads whole
  * @param columnsRead the columns that the query needs, by input name
  */
@@ -28,10 +33,12 @@ public record QueryPlan(
     Session session,
     QueryClass queryClass,
     String reason,
-    @Nullable String key,
-    PinnedInput splitInput,
+    String method,
+    List<String> keyColumns,
+    @Nullable PinnedInput splitInput,
     List<PinnedInput> smallInputs,
     Map<String, Set<String>> columnsRead,
+    @Nullable Exchange exchange,
     long targetFileSizeBytes,
     List<String> checks) {
   /** Returns the query plan of a job. */
@@ -43,13 +50,33 @@ public record QueryPlan(
     return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlan.class);
   }
 
-  /** Returns all pinned inputs; the split input is first and has the files of all batches. */
+  /** Returns all pinned inputs. The split input has each file that a batch reads, whole. */
   public List<PinnedInput> readInputs(Job job) {
+    if (splitInput == null) {
+      return smallInputs;
+    }
     List<InputFile> files =
         IntStream.range(0, job.getPlan().batchCount())
             .mapToObj(index -> job.readBatchInput(index, BatchInput.class))
             .flatMap(input -> input.files().stream())
+            .map(
+                part ->
+                    new InputFile(
+                        part.location(),
+                        part.sizeBytes(),
+                        part.etag(),
+                        part.partitionValues(),
+                        null,
+                        null,
+                        List.of(),
+                        part.attachmentName()))
+            .distinct()
             .toList();
     return Stream.concat(Stream.of(splitInput.withFiles(files)), smallInputs.stream()).toList();
+  }
+
+  /** Returns the columns of {@code input} that the query needs. */
+  public Set<String> getColumnsRead(PinnedInput input) {
+    return requireNonNull(columnsRead.get(input.name()));
   }
 }

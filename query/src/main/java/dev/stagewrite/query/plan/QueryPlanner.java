@@ -1,5 +1,7 @@
 package dev.stagewrite.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
@@ -7,44 +9,53 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.analysis.QueryAnalyzer;
+import dev.stagewrite.query.analysis.Analysis;
+import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputResolver;
+import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.output.OutputTypes;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Pins a query's inputs, classifies it and splits it into batches. */
+/** Pins a query's inputs, classifies it and divides it into batches. Thread-safe. */
 public final class QueryPlanner {
-  private static final long GLOBAL_INPUT_LIMIT_BYTES = 8_000_000_000L;
-  private final Environment environment;
+  /**
+   * The most input bytes that one batch may have to read whole: all inputs of a global query, or
+   * the small inputs of another.
+   */
+  public static final long UNSPLIT_INPUT_LIMIT_BYTES = 8_000_000_000L;
 
+  private final Environment environment;
   private final int slotCount;
+  private final long unsplitInputLimitBytes;
 
   /** Plans for as many slots as this machine has processors. */
   public QueryPlanner(Environment environment) {
     this(environment, Runtime.getRuntime().availableProcessors());
   }
 
-  /** Plans for {@code slotCount} slots, which only affects the automatic batch size. */
+  /** Plans for {@code slotCount} slots, which affects only the number of batches. */
   public QueryPlanner(Environment environment, int slotCount) {
-    this.environment = environment;
-    this.slotCount = Math.max(1, slotCount);
+    this(environment, slotCount, UNSPLIT_INPUT_LIMIT_BYTES);
   }
 
-  /** Plans a request and describes the plan. Writes nothing. */
-  public QueryExplanation explainQuery(QueryRequest request) {
-    return QueryExplanation.of(
-        defineJob(request, Table.at(environment, request.table()).findHead()));
+  QueryPlanner(Environment environment, int slotCount, long unsplitInputLimitBytes) {
+    this.environment = environment;
+    this.slotCount = Math.max(1, slotCount);
+    this.unsplitInputLimitBytes = unsplitInputLimitBytes;
   }
 
   /** Opens the request's job, or resumes it. */
@@ -53,73 +64,118 @@ public final class QueryPlanner {
         .openJob(request.jobId(), request.toOptions(), head -> defineJob(request, head));
   }
 
+  /** Plans a request and describes the plan. Writes nothing. */
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return QueryExplanation.of(
+        defineJob(request, Table.at(environment, request.table()).findHead()));
+  }
+
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    checkInputNames(request);
+    Session session = new Session(request.timeZone(), environment.clock().millis());
+    try (Engine engine = session.openEngine(Engine.getDefaultScratchRoot(), 1)) {
+      SelectStatement statement = SelectStatement.parse(engine, request.sql());
       InputResolver resolver = new InputResolver(environment, engine);
-      List<PinnedInput> inputs =
-          request.inputs().entrySet().stream()
-              .map(entry -> resolver.pinInput(entry.getKey(), entry.getValue()))
-              .toList();
-      PinnedInput splitInput =
-          inputs.stream()
-              .max(Comparator.comparingLong(PinnedInput::sumSizeBytes))
-              .orElseThrow(
-                  () -> StagewriteException.ofInvalidInput("A query needs at least one input"));
-      String sql = request.sql().strip().replaceFirst(";$", "") + "\n";
-      QueryAnalyzer.Analysis analysis =
-          QueryAnalyzer.analyzeQuery(engine, sql, inputs, splitInput.name());
-      boolean isGlobal = analysis.globalOperator() != null;
-      if (isGlobal && splitInput.sumSizeBytes() > GLOBAL_INPUT_LIMIT_BYTES) {
-        throw StagewriteException.ofInvalidInput(
-            "The query cannot be split because of %s, and input '%s' exceeds %d bytes",
-            analysis.globalOperator(), splitInput.name(), GLOBAL_INPUT_LIMIT_BYTES);
-      }
+      Map<String, InputSource> sources = new TreeMap<>();
+      Map<String, List<Column>> schemas = new TreeMap<>();
+      request
+          .inputs()
+          .forEach((name, locations) -> sources.put(name, resolver.openInput(name, locations)));
+      sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
+      BoundQuery query = new BoundQuery(engine, statement, schemas);
+      sources.keySet().retainAll(query.getScannedInputs());
+      String splitName = chooseSplitInput(request, sources);
+      Analysis analysis = query.analyzeSplit(splitName);
+      TableDefinition table =
+          SchemaAssigner.assignDefinition(
+              OutputTypes.toSchema(engine, statement.sql()),
+              request.partitionBy(),
+              request.mode(),
+              head);
+
+      Map<String, PinnedInput> inputs = new TreeMap<>();
+      sources.forEach(
+          (name, source) ->
+              inputs.put(name, source.pinInput(requireNonNull(analysis.filters().get(name)))));
+      PinnedInput splitInput = splitName == null ? null : inputs.remove(splitName);
+      List<PinnedInput> smallInputs = List.copyOf(inputs.values());
+      checkUnsplitSize(analysis, splitInput, smallInputs);
+      Division division =
+          splitInput == null
+              ? new Division("one batch", List.of(), List.of(BatchInput.of(List.of())), null)
+              : new BatchPlanner(
+                      environment, engine, splitInput, request.batchSizeBytes(), slotCount)
+                  .divideInput(
+                      analysis,
+                      requireNonNull(sources.get(splitInput.name())).getPartitionColumns());
       QueryPlan plan =
           new QueryPlan(
-              sql,
-              new Session(request.timeZone(), environment.clock().millis()),
-              isGlobal ? QueryClass.GLOBAL : QueryClass.ROW_LOCAL,
-              String.valueOf(analysis.globalOperator()),
-              null,
-              splitInput.withFiles(List.of()),
-              inputs.stream().filter(input -> !input.name().equals(splitInput.name())).toList(),
+              statement.sql(),
+              session,
+              analysis.queryClass(),
+              analysis.reason(),
+              division.method(),
+              division.keyColumns(),
+              splitInput == null ? null : splitInput.withFiles(List.of()),
+              smallInputs,
               analysis.columnsRead(),
+              division.exchange(),
               request.targetFileSizeBytes(),
               request.checks());
-      boolean readsTable =
-          request.inputs().values().stream()
-              .anyMatch(locations -> locations.contains(request.table()));
       return new JobDefinition(
           request.mode(),
-          SchemaAssigner.assignDefinition(
-              OutputTypes.toSchema(engine, sql), request.partitionBy(), request.mode(), head),
-          readsTable,
+          table,
+          sources.values().stream().anyMatch(source -> source.isTable(request.table())),
           true,
-          0,
+          division.countMapBatches(),
           Json.MAPPER.valueToTree(plan),
-          groupFiles(
-              splitInput.files(),
-              isGlobal
-                  ? Long.MAX_VALUE
-                  : Objects.requireNonNullElse(
-                      request.batchSizeBytes(),
-                      Math.min(160_000_000, splitInput.sumSizeBytes() / slotCount))),
-          Map.of());
+          division.batches(),
+          resolver.getAttachments());
     }
   }
 
-  private static List<BatchInput> groupFiles(List<InputFile> files, long batchSizeBytes) {
-    List<BatchInput> batches = new ArrayList<>();
-    for (int start = 0; start < files.size(); ) {
-      long sizeBytes = files.get(start).sizeBytes();
-      int end = start + 1;
-      while (end < files.size() && sizeBytes + files.get(end).sizeBytes() <= batchSizeBytes) {
-        sizeBytes += files.get(end++).sizeBytes();
+  private static void checkInputNames(QueryRequest request) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : request.inputs().keySet()) {
+      if (name.isEmpty() || !names.add(name)) {
+        throw StagewriteException.ofInvalidInput(
+            "Input name '%s' is empty, or differs from another only in case", name);
       }
-      batches.add(new BatchInput(files.subList(start, end)));
-      start = end;
     }
-    return batches;
+  }
+
+  private static @Nullable String chooseSplitInput(
+      QueryRequest request, Map<String, InputSource> sources) {
+    Map<String, Long> sizes = new TreeMap<>();
+    sources.forEach((name, source) -> sizes.put(name, source.sumSizeBytes()));
+    String requestedName = request.splitInput();
+    if (requestedName != null && !sizes.containsKey(requestedName)) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot split input '%s': expected an input that the query reads, one of %s",
+          requestedName, sizes.keySet());
+    }
+    return requestedName != null
+        ? requestedName
+        : sizes.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(null);
+  }
+
+  private void checkUnsplitSize(
+      Analysis analysis, @Nullable PinnedInput splitInput, List<PinnedInput> smallInputs) {
+    long smallBytes = smallInputs.stream().mapToLong(PinnedInput::sumSizeBytes).sum();
+    long totalBytes = smallBytes + (splitInput == null ? 0 : splitInput.sumSizeBytes());
+    if (analysis.queryClass() == QueryClass.GLOBAL && totalBytes > unsplitInputLimitBytes) {
+      throw StagewriteException.ofInvalidInput(
+          "The query cannot be divided into batches because %s. Its inputs have %d bytes, and the limit for one batch is %d. Rewrite it, or run it in Spark and write with the Stagewrite Spark connector",
+          analysis.reason(), totalBytes, unsplitInputLimitBytes);
+    }
+    if (smallBytes > unsplitInputLimitBytes) {
+      throw StagewriteException.ofInvalidInput(
+          "Every batch would read the inputs %s whole. They have %d bytes, and the limit is %d. Run a join of two large inputs in Spark and write with the Stagewrite Spark connector",
+          smallInputs.stream().map(PinnedInput::name).toList(), smallBytes, unsplitInputLimitBytes);
+    }
   }
 }

@@ -1,7 +1,11 @@
 package dev.stagewrite.query.plan;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.Sql;
 import java.nio.file.Path;
+import java.time.Instant;
 
 /**
  * The settings that every execution of a job's SQL shares.
@@ -9,8 +13,33 @@ import java.nio.file.Path;
  * @param nowMillis the value of {@code now()}, in milliseconds since the epoch
  */
 public record Session(String timeZone, long nowMillis) {
-  /** Starts an engine with these settings. */
+  /** Starts an engine with default resources and these settings. */
   public Engine openEngine(Path scratchRoot, int threadCount) {
-    return new Engine(scratchRoot, threadCount);
+    return openEngine(EngineSettings.of(scratchRoot, threadCount));
+  }
+
+  /** Starts an engine in this time zone, in which macros hide the functions that read the clock. */
+  public Engine openEngine(EngineSettings settings) {
+    Engine engine = new Engine(settings.withTimeZone(timeZone));
+    try {
+      String now = "TIMESTAMPTZ " + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis));
+      engine.execute(
+          """
+          CREATE MACRO now() AS $now;
+          CREATE MACRO get_current_timestamp() AS $now;
+          CREATE MACRO transaction_timestamp() AS $now;
+          CREATE MACRO "current_date"() AS CAST($now AS DATE);
+          CREATE MACRO today() AS CAST($now AS DATE);
+          CREATE MACRO get_current_time() AS CAST($now AS TIMETZ);
+          CREATE MACRO current_localtimestamp() AS CAST($now AS TIMESTAMP);
+          CREATE MACRO current_localtime() AS CAST(CAST($now AS TIMESTAMP) AS TIME);
+          CREATE MACRO age(a) AS system.main.age(CAST($now AS DATE), a), (a, b) AS system.main.age(a, b)
+          """
+              .replace("$now", now));
+      return engine;
+    } catch (StagewriteException e) {
+      engine.close();
+      throw e;
+    }
   }
 }

@@ -1,0 +1,92 @@
+package dev.stagewrite.query.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A SELECT statement that is bound against empty tables with the columns of its inputs. */
+public final class BoundQuery {
+  private final Engine engine;
+  private final SelectStatement statement;
+  private final Map<String, List<Column>> scannedInputs = new TreeMap<>();
+  private final JsonNode plan;
+
+  /** Creates the empty tables in {@code engine}, where they stay, and binds the statement. */
+  public BoundQuery(Engine engine, SelectStatement statement, Map<String, List<Column>> inputs) {
+    this.engine = engine;
+    this.statement = statement;
+    // By default a correlated subquery is bound as several CTEs, which hide that it runs for each
+    // outer row.
+    engine.execute("SET delim_join_as_cte = false");
+    inputs.forEach(
+        (name, columns) ->
+            engine.execute(
+                "CREATE OR REPLACE TABLE "
+                    + Sql.quoteIdentifier(name)
+                    + columns.stream()
+                        .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
+                        .collect(Collectors.joining(", ", " (", ")"))));
+    plan =
+        PlanJson.requireSuccess(
+                PlanJson.serializeSql(
+                    engine, "json_serialize_plan", statement.sql(), ", optimize := false"))
+            .path("plans")
+            .path(0);
+    for (JsonNode node : PlanJson.listObjects(plan)) {
+      String tableName = PlanJson.getTableName(node);
+      if (inputs.containsKey(tableName)) {
+        scannedInputs.put(tableName, inputs.get(tableName));
+      } else {
+        checkCall(node);
+      }
+    }
+  }
+
+  /** Checks the calls that macros and views expand to. */
+  private static void checkCall(JsonNode node) {
+    String name = PlanJson.getFunctionName(node);
+    if (PlanJson.getType(node).equals("LOGICAL_GET")) {
+      FunctionRules.checkTableFunction(name);
+    }
+    FunctionRules.checkScalarFunction(name);
+    if (FunctionRules.CLOCK_FUNCTIONS.contains(name)
+        || (name.equals("age") && node.path("children").size() == 1)) {
+      throw StagewriteException.ofInvalidInput(
+          "Call %s() without a schema name, so that it returns the job's time on every worker",
+          name);
+    }
+  }
+
+  /** Returns the names of the inputs that the query scans. */
+  public Set<String> getScannedInputs() {
+    return scannedInputs.keySet();
+  }
+
+  /**
+   * Classifies the query for a division of the input {@code splitInput}; null means that no input
+   * can be divided.
+   */
+  public Analysis analyzeSplit(@Nullable String splitInput) {
+    Findings findings = new Findings(scannedInputs, splitInput);
+    if (splitInput == null) {
+      findings.markGlobal("no input");
+    }
+    if (statement.volatileArgument() != null) {
+      findings.markGlobal(statement.volatileArgument() + "() in the arguments of a table function");
+    }
+    try {
+      new PlanWalker(findings, new FilterExtractor(engine), plan).visitPlan();
+    } catch (UnknownPlanException e) {
+      findings.markUnknown(String.valueOf(e.getMessage()));
+    }
+    return findings.toAnalysis();
+  }
+}

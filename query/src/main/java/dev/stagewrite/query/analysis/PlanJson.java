@@ -1,0 +1,74 @@
+package dev.stagewrite.query.analysis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** Reads the JSON forms of DuckDB's syntax trees and bound plans. */
+final class PlanJson {
+  private PlanJson() {}
+
+  /**
+   * Calls one of the {@code json_serialize} functions on {@code sql}. The result may describe an
+   * error.
+   */
+  static JsonNode serializeSql(Engine engine, String function, String sql, String options) {
+    String call =
+        "SELECT %s(%s, skip_null := true, skip_empty := true%s)::VARCHAR"
+            .formatted(function, Sql.quoteLiteral(sql), options);
+    return Json.decodeValue(
+        engine.query(call, row -> row.getString(1)).get(0).getBytes(UTF_8), JsonNode.class);
+  }
+
+  /** Returns {@code result}, or throws the error that it describes. */
+  static JsonNode requireSuccess(JsonNode result) {
+    if (result.path("error").asBoolean()) {
+      throw StagewriteException.ofInvalidInput(
+          "Invalid SQL: %s", result.path("error_message").asText());
+    }
+    return result;
+  }
+
+  static String getType(JsonNode node) {
+    return node.path("type").asText();
+  }
+
+  /** Returns the unqualified name of a bound function or table function; empty for other nodes. */
+  static String getFunctionName(JsonNode node) {
+    JsonNode path = node.path("qname").path("path");
+    return path.path(path.size() - 1).asText();
+  }
+
+  /** Returns the name of the table that an operator scans; empty for other operators. */
+  static String getTableName(JsonNode operator) {
+    return getType(operator).equals("LOGICAL_GET") && getFunctionName(operator).equals("seq_scan")
+        ? operator.path("function_data").path("table").asText()
+        : "";
+  }
+
+  static List<JsonNode> listElements(JsonNode array) {
+    return array.valueStream().toList();
+  }
+
+  /** Returns all objects in a tree, the root included. */
+  static List<JsonNode> listObjects(JsonNode root) {
+    List<JsonNode> objects = new ArrayList<>();
+    Deque<JsonNode> pendingNodes = new ArrayDeque<>(List.of(root));
+    while (!pendingNodes.isEmpty()) {
+      JsonNode node = pendingNodes.pop();
+      if (node.isObject()) {
+        objects.add(node);
+      }
+      node.forEach(pendingNodes::push);
+    }
+    return objects;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.stagewrite.query.plan;
+
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSplitter;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Chooses the batch size of a job whose user gave none. */
+final class BatchSizer {
+  /** The usual size for a large input. */
+  static final long LARGE_BATCH_BYTES = 160_000_000;
+
+  /** The size below which more batches would only write smaller files. */
+  static final long SMALL_BATCH_BYTES = 16_000_000;
+
+  /** The fixed cost of a batch and its file, in input bytes. */
+  private static final long BATCH_OVERHEAD_BYTES = 4_000_000;
+
+  /** With more batches for each slot than this, the last round is a small share of the job. */
+  private static final int MAXIMUM_SIMULATED_ROUND_COUNT = 20;
+
+  private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
+
+  private BatchSizer() {}
+
+  /**
+   * Returns the size, among a few near the usual one, with which {@code slotCount} slots finish
+   * first.
+   */
+  static long chooseBatchSize(List<InputFile> files, int slotCount) {
+    long totalBytes = BatchInput.of(files).sumSizeBytes();
+    long roundCount = Math.max(1, Math.round((double) totalBytes / slotCount / LARGE_BATCH_BYTES));
+    long evenBytes = totalBytes / (slotCount * roundCount) + 1;
+    if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT) {
+      return evenBytes;
+    }
+    long bestBytes = evenBytes;
+    long bestDuration = Long.MAX_VALUE;
+    for (double factor : SIZE_FACTORS) {
+      long sizeBytes = Math.max(SMALL_BATCH_BYTES, (long) (evenBytes * factor));
+      long duration = estimateDuration(InputSplitter.splitFiles(files, sizeBytes), slotCount);
+      if (duration < bestDuration) {
+        bestDuration = duration;
+        bestBytes = sizeBytes;
+      }
+    }
+    return bestBytes;
+  }
+
+  /**
+   * Returns the bytes that the busiest slot reads, if each batch in turn goes to the slot that is
+   * free first.
+   */
+  static long estimateDuration(List<List<InputFile>> batches, int slotCount) {
+    PriorityQueue<Long> slotBytes = new PriorityQueue<>(Collections.nCopies(slotCount, 0L));
+    batches.forEach(
+        files ->
+            slotBytes.add(
+                slotBytes.remove() + BatchInput.of(files).sumSizeBytes() + BATCH_OVERHEAD_BYTES));
+    return Collections.max(slotBytes);
+  }
+}

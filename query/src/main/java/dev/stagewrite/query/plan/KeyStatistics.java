@@ -1,0 +1,170 @@
+package dev.stagewrite.query.plan;
+
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.FieldMapping;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.parquet.ParquetField;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the bounds of an integer column in each row group of an input. */
+final class KeyStatistics {
+  private static final Set<ConvertedType> SIGNED_TYPES =
+      Set.of(ConvertedType.INT_8, ConvertedType.INT_16, ConvertedType.INT_32, ConvertedType.INT_64);
+
+  private KeyStatistics() {}
+
+  /**
+   * The bounds of the key in one row group.
+   *
+   * @param offset where the row group starts in its file
+   * @param minimum greater than {@code maximum} if all keys are NULL
+   */
+  record RowGroupKeys(
+      int fileIndex,
+      int rowGroupIndex,
+      long offset,
+      long sizeBytes,
+      long minimum,
+      long maximum,
+      boolean mayHaveNulls) {}
+
+  /**
+   * Returns the row groups of the files at {@code fileIndexes}; empty if one has no bounds for
+   * {@code column}.
+   */
+  static Optional<List<RowGroupKeys>> readRowGroups(
+      Environment environment, PinnedInput input, String column, List<Integer> fileIndexes) {
+    List<Optional<List<RowGroupKeys>>> files =
+        environment
+            .parallelism()
+            .map(fileIndexes, index -> readFile(environment, input, column, index));
+    return files.stream().allMatch(Optional::isPresent)
+        ? Optional.of(files.stream().flatMap(file -> file.orElseThrow().stream()).toList())
+        : Optional.empty();
+  }
+
+  private static Optional<List<RowGroupKeys>> readFile(
+      Environment environment, PinnedInput input, String column, int fileIndex) {
+    InputFile file = input.files().get(fileIndex);
+    if (file.attachmentName() != null || file.partitionValues().containsKey(column)) {
+      return Optional.empty();
+    }
+    ParquetFooter footer =
+        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
+    List<ParquetField> fields =
+        footer.getFields().stream()
+            .filter(field -> hasName(input, field.getRoot(), column))
+            .toList();
+    if (fields.size() != 1 || !isSignedInteger(fields.get(0).getRoot())) {
+      return Optional.empty();
+    }
+    FileMetaData metadata = footer.getMetadata();
+    List<RowGroupKeys> rowGroups = new ArrayList<>();
+    for (int index = 0; index < metadata.getRow_groupsSize(); index++) {
+      RowGroup rowGroup = metadata.getRow_groups().get(index);
+      if (rowGroup.getNum_rows() == 0) {
+        continue;
+      }
+      Statistics statistics =
+          Objects.requireNonNullElseGet(
+              rowGroup
+                  .getColumns()
+                  .get(fields.get(0).firstLeafIndex())
+                  .getMeta_data()
+                  .getStatistics(),
+              Statistics::new);
+      long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
+      long minimum = Long.MAX_VALUE;
+      long maximum = Long.MIN_VALUE;
+      if (nullCount != rowGroup.getNum_rows()) {
+        OptionalLong lower = decodeBound(statistics.getMin_value());
+        OptionalLong upper = decodeBound(statistics.getMax_value());
+        if (lower.isEmpty() || upper.isEmpty() || lower.getAsLong() > upper.getAsLong()) {
+          return Optional.empty();
+        }
+        minimum = lower.getAsLong();
+        maximum = upper.getAsLong();
+      }
+      long sizeBytes =
+          rowGroup.getColumns().stream()
+              .mapToLong(chunk -> chunk.getMeta_data().getTotal_compressed_size())
+              .sum();
+      rowGroups.add(
+          new RowGroupKeys(
+              fileIndex,
+              index,
+              ParquetFooter.getOffset(rowGroup),
+              Math.max(1, sizeBytes),
+              minimum,
+              maximum,
+              nullCount != 0));
+    }
+    return Optional.of(rowGroups);
+  }
+
+  private static boolean isSignedInteger(SchemaElement element) {
+    return (element.getType() == Type.INT32 || element.getType() == Type.INT64)
+        && (element.isSetConverted_type()
+            ? SIGNED_TYPES.contains(element.getConverted_type())
+            : !element.isSetLogicalType());
+  }
+
+  private static OptionalLong decodeBound(byte @Nullable [] bytes) {
+    if (bytes == null || (bytes.length != Integer.BYTES && bytes.length != Long.BYTES)) {
+      return OptionalLong.empty();
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    return OptionalLong.of(bytes.length == Integer.BYTES ? buffer.getInt() : buffer.getLong());
+  }
+
+  private static boolean hasName(PinnedInput input, SchemaElement element, String column) {
+    FieldMapping mapping = input.fieldMapping();
+    return mapping == null
+        ? column.equals(element.getName())
+        : element.isSetField_id() && column.equals(mapping.namesById().get(element.getField_id()));
+  }
+
+  /**
+   * Returns the parts of the input's files that hold exactly {@code rowGroups}, which are in input
+   * order.
+   */
+  static List<InputFile> selectFiles(PinnedInput input, List<RowGroupKeys> rowGroups) {
+    List<InputFile> parts = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= rowGroups.size(); end++) {
+      RowGroupKeys first = rowGroups.get(start);
+      if (end == rowGroups.size()
+          || rowGroups.get(end).fileIndex() != first.fileIndex()
+          || rowGroups.get(end).rowGroupIndex() != first.rowGroupIndex() + end - start) {
+        List<RowGroupKeys> run = rowGroups.subList(start, end);
+        long startOffset = run.stream().mapToLong(RowGroupKeys::offset).min().orElseThrow();
+        long endOffset =
+            run.stream().mapToLong(group -> group.offset() + group.sizeBytes()).max().orElseThrow();
+        parts.add(
+            input
+                .files()
+                .get(first.fileIndex())
+                .withByteRange(startOffset, endOffset - startOffset)
+                .withRowGroups(first.rowGroupIndex(), run.size()));
+        start = end;
+      }
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.stagewrite.query.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSplitter;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchSizerTest {
+  @ParameterizedTest
+  @CsvSource({
+    "32, 160, 0, 8",
+    "32, 160, 0, 30",
+    "33, 160, 0, 8",
+    "9, 160, 0, 8",
+    "16, 160, 2560, 8",
+    "2000, 1, 0, 8",
+    "0, 0, 5000, 8"
+  })
+  void busiestSlotReadsLittleMoreThanItsShare(
+      int fileCount, long fileMegabytes, long largeFileMegabytes, int slotCount) {
+    List<InputFile> files =
+        LongStream.concat(
+                LongStream.range(0, fileCount)
+                    .map(index -> fileMegabytes * 1_000_000 + index % 3 * 1000),
+                LongStream.of(largeFileMegabytes * 1_000_000))
+            .filter(sizeBytes -> sizeBytes > 0)
+            .mapToObj(
+                sizeBytes ->
+                    new InputFile(Location.parse("s3://warehouse/input.parquet"), sizeBytes, null))
+            .toList();
+    List<List<InputFile>> batches =
+        InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, slotCount));
+    assertThat((double) BatchSizer.estimateDuration(batches, slotCount))
+        .isLessThan(1.35 * BatchInput.of(files).sumSizeBytes() / slotCount);
+  }
+
+  @Test
+  void smallInputIsOneBatch() {
+    List<InputFile> files =
+        Collections.nCopies(
+            100, new InputFile(Location.parse("s3://warehouse/input.parquet"), 10_000, null));
+    assertThat(InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, 600))).hasSize(1);
+  }
+}

@@ -1,0 +1,283 @@
+package dev.stagewrite.query.plan;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.UnsplitQuery;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyLocalTest {
+  private static final String TOTALS_SQL = "SELECT k, sum(v)::BIGINT AS total FROM e GROUP BY k";
+  @TempDir private Path directory;
+  private QueryFixture fixture;
+
+  @BeforeEach
+  void openFixture() throws SQLException {
+    fixture = new QueryFixture(directory);
+  }
+
+  @AfterEach
+  void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  private void addUnclusteredInput(int fileCount) {
+    fixture.addInput(
+        "e",
+        "SELECT v % 101 AS k, v, md5(v::VARCHAR) || md5((-v)::VARCHAR) AS unused FROM range(8000) t(v)",
+        fileCount);
+  }
+
+  @Test
+  void mapBatchWritesOneObjectWithOnlyTheNeededColumnsAndRows() {
+    addUnclusteredInput(4);
+    String sql =
+        "SELECT k, sum(v)::BIGINT AS total FROM (SELECT * FROM e) WHERE v >= 1000 GROUP BY k";
+    Job job = fixture.openJob(fixture.createRequest(sql));
+    fixture.runJob(job, 1);
+    fixture.assertSameRows(job.getTable(), sql);
+    assertThat(job.getPlan().intermediateBatchCount()).isEqualTo(4);
+    assertThat(requireNonNull(QueryPlan.of(job).exchange()).columns())
+        .extracting(Column::name)
+        .containsExactly("k", "v");
+    List<Fragment> fragments =
+        IntStream.range(0, 4)
+            .mapToObj(index -> job.findFragment(index, null).orElseThrow())
+            .toList();
+    assertThat(fragments).allSatisfy(fragment -> assertThat(fragment.files()).hasSize(1));
+    assertThat(fragments.stream().mapToLong(Fragment::sumRowCounts).sum()).isEqualTo(7000);
+  }
+
+  @Test
+  void reducerFailsUntilAllMapBatchesAreStaged() {
+    addUnclusteredInput(3);
+    Job job = fixture.openJob(fixture.createRequest(TOTALS_SQL));
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      runner.runBatch(0, () -> {});
+      runner.runBatch(2, () -> {});
+      assertThatThrownBy(() -> runner.runBatch(3, () -> {}))
+          .hasMessageContaining("[1]")
+          .isInstanceOfSatisfying(
+              StagewriteException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.FRAGMENTS_MISSING));
+      assertThat(job.findFragment(3, null)).isEmpty();
+      IntStream.range(1, job.getPlan().batchCount())
+          .forEach(index -> runner.runBatch(index, () -> {}));
+    }
+    new Committer(job).commitJob();
+    fixture.assertSameRows(job.getTable(), TOTALS_SQL);
+  }
+
+  @Test
+  void laterReducersReadOneIndexObjectForEach256MapBatches() {
+    addUnclusteredInput(260);
+    Job job = fixture.openJob(fixture.createRequest(TOTALS_SQL));
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      Parallelism.ofThreads(4).forEachIndex(260, index -> runner.runBatch(index, () -> {}));
+      runner.runBatch(260, () -> {});
+    }
+    List<Location> readLocations = new CopyOnWriteArrayList<>();
+    ObjectStore recordingStore =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            if (operation == Operation.GET) {
+              readLocations.add(location);
+            }
+            return request.apply(fixture.getStore());
+          }
+        };
+    try (BatchRunner runner =
+        new BatchRunner(
+            Job.load(
+                Table.at(Environment.of(recordingStore), job.getTable().getLayout().root()),
+                job.getId()),
+            directory)) {
+      IntStream.range(261, job.getPlan().batchCount())
+          .forEach(index -> runner.runBatch(index, () -> {}));
+    }
+    assertThat(readLocations)
+        .extracting(Location::uri)
+        .noneMatch(uri -> uri.contains("/fragments/"))
+        .filteredOn(uri -> uri.contains("/exchange/"))
+        .hasSize(2);
+    new Committer(job).commitJob();
+    fixture.assertSameRows(job.getTable(), TOTALS_SQL);
+  }
+
+  @Test
+  void corruptExchangeObjectFailsTheReducer() {
+    addUnclusteredInput(2);
+    Job job = fixture.openJob(fixture.createRequest(TOTALS_SQL));
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      Location location = runner.runBatch(0, () -> {}).orElseThrow().files().get(0).location();
+      runner.runBatch(1, () -> {});
+      byte[] content = fixture.getStore().readObject(location).clone();
+      content[100] ^= 1;
+      fixture.getStore().putObject(location, Payload.of(content), WriteCondition.NONE);
+      assertThatThrownBy(() -> runner.runBatch(2, () -> {}))
+          .hasMessageContainingAll(location.uri(), "corrupt");
+    }
+  }
+
+  @Test
+  void exchangeKeepsTypesAndRowOrder() {
+    fixture.addInput(
+        "e",
+        """
+        SELECT (v % 7)::VARCHAR AS "bucket", v, 1 / (v + 3) AS c0, {'a': [v, NULL], 'b': MAP {'x': v}} AS "a ""b", md5(v::VARCHAR)::UUID AS id, unhex(md5(v::VARCHAR)) AS bytes,
+          v::DECIMAL(30, 4) AS amount, make_timestamp_ns(v * 1001) AS nanos, 18446744073709551615::UBIGINT - v::UBIGINT AS large, json_object('v', v) AS document
+        FROM range(500) t(v)""",
+        4);
+    QueryPlan plan =
+        fixture.runAndCompare(
+            fixture.createRequest(
+                "SELECT bucket, first(v) AS first_v, sum(c0) AS total, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM e GROUP BY bucket"),
+            1);
+    assertThat(plan.exchange()).isNotNull();
+  }
+
+  @Test
+  void partitionedInputNeedsNoExchange() {
+    fixture.executeSql(
+        "CREATE TABLE e AS SELECT nullif((v % 4)::VARCHAR, '3') AS k, v FROM range(100) t(v)");
+    for (int index = 0; index < 8; index++) {
+      fixture.addFile(
+          "e",
+          "k="
+              + (index % 4 == 3 ? "__HIVE_DEFAULT_PARTITION__" : index % 4)
+              + "/"
+              + index
+              + ".parquet",
+          "SELECT v FROM e WHERE v % 8 = " + index);
+    }
+    QueryRequest request = fixture.createRequest(TOTALS_SQL);
+    QueryExplanation explanation = new QueryPlanner(fixture.getEnvironment()).explainQuery(request);
+    assertThat(explanation.batchCount()).isEqualTo(4);
+    assertThat(explanation.mapBatchCount()).isZero();
+    fixture.runAndCompare(request, 1);
+  }
+
+  @Test
+  void inputOrderedByTheKeyNeedsNoExchange() {
+    // Neighbouring row groups overlap, one has NULL keys, and one has the extreme values.
+    fixture.addInput(
+        "e",
+        """
+        SELECT CASE WHEN v = 0 THEN -9223372036854775808 WHEN v = 49151 THEN 9223372036854775807 WHEN v NOT BETWEEN 30000 AND 30005 THEN v // 4 + (hash(v) % 200)::BIGINT END AS k, v
+        FROM range(49152) t(v)""",
+        4);
+    for (long batchSizeBytes : List.of(0L, 50_000L, 70_000L)) {
+      QueryPlan plan =
+          fixture.runAndCompare(
+              fixture.createRequest(TOTALS_SQL).withBatchSizeBytes(batchSizeBytes), batchSizeBytes);
+      assertThat(plan.method())
+          .as("batchSizeBytes=%d", batchSizeBytes)
+          .isEqualTo("ranges of the key");
+    }
+    Job job = fixture.openJob(fixture.createRequest(TOTALS_SQL));
+    try (UnsplitQuery query = UnsplitQuery.open(job, directory, 1)) {
+      assertThat(query.getEngine().query("SELECT count(*) FROM e", row -> row.getInt(1)))
+          .containsExactly(49152);
+    }
+  }
+
+  @Test
+  void keyRangesOfRandomRowGroupsCoverEveryKeyOnce() {
+    int plannedCount = 0;
+    for (long seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      List<KeyStatistics.RowGroupKeys> rowGroups =
+          IntStream.range(0, 1 + random.nextInt(40))
+              .mapToObj(
+                  index -> {
+                    long minimum = random.nextInt(200) - 100;
+                    long maximum = minimum + random.nextInt(8) - 1;
+                    return new KeyStatistics.RowGroupKeys(
+                        index,
+                        0,
+                        4,
+                        1 + random.nextInt(100),
+                        minimum,
+                        maximum,
+                        maximum < minimum || random.nextInt(10) == 0);
+                  })
+              .toList();
+      List<KeyRangePlanner.RangeBatch> batches =
+          KeyRangePlanner.planRanges("k", rowGroups, 2 + random.nextInt(8), Long.MAX_VALUE)
+              .orElse(null);
+      if (batches == null) {
+        continue;
+      }
+      plannedCount++;
+      for (KeyStatistics.RowGroupKeys rowGroup : rowGroups) {
+        if (rowGroup.mayHaveNulls()) {
+          assertThat(batches.get(0).rowGroups()).contains(rowGroup);
+        }
+        LongStream.rangeClosed(rowGroup.minimum(), rowGroup.maximum())
+            .forEach(
+                key ->
+                    assertThat(batches)
+                        .filteredOn(
+                            batch ->
+                                key
+                                        >= Objects.requireNonNullElse(
+                                            batch.range().lowerBound(), Long.MIN_VALUE)
+                                    && key
+                                        < Objects.requireNonNullElse(
+                                            batch.range().upperBound(), Long.MAX_VALUE))
+                        .singleElement()
+                        .satisfies(
+                            batch -> assertThat(batch.rowGroups()).containsOnlyOnce(rowGroup)));
+      }
+    }
+    assertThat(plannedCount).isGreaterThan(250);
+  }
+
+  @Test
+  void keyLargerThanMemorySpills() {
+    fixture.addInput(
+        "e",
+        "SELECT CASE WHEN v % 100 = 0 THEN v % 7 ELSE 3 END AS k, v, (v * 7919 % 100003)::VARCHAR || repeat('x', 200) AS s FROM range(800000) t(v)",
+        3);
+    String sql =
+        "SELECT k, v, s, n FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s) AS n FROM e) WHERE n % 1000 = 0";
+    Job job = fixture.openJob(fixture.createRequest(sql));
+    try (BatchRunner runner = new BatchRunner(job, directory, 150_000_000)) {
+      IntStream.range(0, job.getPlan().batchCount())
+          .forEach(index -> runner.runBatch(index, () -> {}));
+    }
+    new Committer(job).commitJob();
+    fixture.assertSameRows(job.getTable(), sql);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.stagewrite.query.plan;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.execution.BatchRunner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * An in-memory store with inputs, and a plain DuckDB connection with the same rows, which gives the
+ * expected results.
+ */
+final class QueryFixture implements AutoCloseable {
+  private static final Location BUCKET = Location.parse("s3://warehouse/test");
+  private final Path directory;
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final Environment environment = Environment.of(store);
+  private final Map<String, List<Location>> inputs = new TreeMap<>();
+  private final Connection reference;
+  private final AtomicInteger nextId = new AtomicInteger();
+
+  QueryFixture(Path directory) throws SQLException {
+    this.directory = directory;
+    reference = DriverManager.getConnection("jdbc:duckdb:");
+    executeSql("SET TimeZone = 'UTC'; SET threads = 1");
+  }
+
+  InMemoryObjectStore getStore() {
+    return store;
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  synchronized void executeSql(String sql) {
+    try (Statement statement = reference.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw new IllegalStateException(sql, e);
+    }
+  }
+
+  synchronized List<String> queryColumn(String sql) {
+    try (Statement statement = reference.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      List<String> values = new ArrayList<>();
+      while (result.next()) {
+        values.add(result.getString(1));
+      }
+      return values;
+    } catch (SQLException e) {
+      throw new IllegalStateException(sql, e);
+    }
+  }
+
+  /** Stores the rows of {@code sql} as {@code fileCount} files of consecutive rows. */
+  void addInput(String name, String sql, int fileCount) {
+    executeSql("CREATE TABLE " + name + " AS " + sql);
+    for (int index = 0; index < fileCount; index++) {
+      addFile(
+          name,
+          "%03d.parquet".formatted(index),
+          "FROM %s WHERE rowid * %d // (SELECT count(*) FROM %s) = %d"
+              .formatted(name, fileCount, name, index));
+    }
+  }
+
+  /**
+   * Stores the rows of {@code sql} as one file below the prefix of an input, in row groups of 2,048
+   * rows.
+   */
+  void addFile(String inputName, String fileName, String sql) {
+    Path path = directory.resolve(nextId.incrementAndGet() + ".parquet");
+    executeSql("COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (ROW_GROUP_SIZE 2048)");
+    Location prefix = BUCKET.resolve("inputs/" + inputName);
+    store.putObject(prefix.resolve(fileName), Payload.ofFile(path), WriteCondition.NONE);
+    inputs.put(inputName, List.of(prefix));
+  }
+
+  /** Returns a request for a new table, with one batch for each file. */
+  QueryRequest createRequest(String sql) {
+    return QueryRequest.of("job", BUCKET.resolve("tables/" + nextId.incrementAndGet()), sql, inputs)
+        .withBatchSizeBytes(0L);
+  }
+
+  Job openJob(QueryRequest request) {
+    return requireNonNull(new QueryPlanner(environment, 3).openJob(request).job());
+  }
+
+  /**
+   * Runs and commits a job. The batches of each stage run in random order, and about a quarter run
+   * again after a later stage has begun.
+   */
+  void runJob(Job job, long seed) {
+    Random random = new Random(seed);
+    List<Integer> indexes =
+        IntStream.range(0, job.getPlan().batchCount())
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    int mapCount = job.getPlan().intermediateBatchCount();
+    Collections.shuffle(indexes.subList(0, mapCount), random);
+    indexes.addAll(indexes.stream().filter(index -> random.nextInt(4) == 0).toList());
+    Collections.shuffle(indexes.subList(mapCount, indexes.size()), random);
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      indexes.forEach(index -> assertThat(runner.runBatch(index, () -> {})).isPresent());
+    }
+    new Committer(job).commitJob();
+  }
+
+  /** Runs a request, checks its table against an unsplit run, and returns its plan. */
+  QueryPlan runAndCompare(QueryRequest request, long seed) {
+    Job job = openJob(request);
+    runJob(job, seed);
+    assertSameRows(job.getTable(), request.sql());
+    return QueryPlan.of(job);
+  }
+
+  /** Asserts that the table holds the rows of {@code sql}, each as often. */
+  synchronized void assertSameRows(Table table, String sql) {
+    executeSql(
+        "CREATE OR REPLACE TABLE expected_rows AS "
+            + sql
+            + "\n; CREATE OR REPLACE TABLE actual_rows AS FROM expected_rows LIMIT 0");
+    TableMetadata metadata = table.findHead().orElseThrow().metadata();
+    for (String location :
+        SnapshotFiles.mapDataFiles(
+            environment, metadata, metadata.currentSnapshot(), DataFile::location)) {
+      try {
+        Path path =
+            Files.write(
+                directory.resolve(nextId.incrementAndGet() + ".parquet"),
+                store.readObject(Location.parse(location)));
+        executeSql("INSERT INTO actual_rows FROM read_parquet(" + Sql.quoteLiteral(path) + ")");
+        Files.delete(path);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    assertThat(
+            queryColumn(
+                "SELECT r::VARCHAR FROM (FROM expected_rows EXCEPT ALL FROM actual_rows) r LIMIT 5"))
+        .as("missing rows of %s", sql)
+        .isEmpty();
+    assertThat(
+            queryColumn(
+                "SELECT r::VARCHAR FROM (FROM actual_rows EXCEPT ALL FROM expected_rows) r LIMIT 5"))
+        .as("extra rows of %s", sql)
+        .isEmpty();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    reference.close();
+  }
+}
