@@ -117,14 +117,8 @@ public final class GarbageCollector {
         looseObjects.stream()
             .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
             .toList());
-    parallelism.forEach(
-        uploads.stream()
-            .filter(
-                upload ->
-                    states.containsKey(getOwnerName(upload.location()))
-                        || isOldMetadata.test(upload.location()))
-            .toList(),
-        deleter::abortUpload);
+parallelism.forEach(uploads.stream().filter(upload -> states.containsKey(getOwnerName(upload.location()))).toList(), deleter::abortUpload);
+uploads.stream().map(ObjectStore.IncompleteUpload::location).filter(location -> getOwnerName(location).isEmpty()).forEach(unknownLocations::add);
     looseObjects.stream()
         .map(ObjectInfo::location)
         .filter(
@@ -236,7 +230,7 @@ public final class GarbageCollector {
         location ->
             isProbe(location)
                 || !(evidence.files().containsFile(location)
-                    || location.equals(layout.getJobState(jobId))
+                    
                     || (isRetained && planPrefix.relativize(location).isPresent()));
     parallelism.forEach(
         getJobPrefixes(jobId),
@@ -246,16 +240,15 @@ public final class GarbageCollector {
                 objects ->
                     deleter.deleteObjects(
                         objects.stream()
-                            .filter(object -> isGarbage.test(object.location()))
-                            .toList())));
+                            .filter(object -> isGarbage.test(object.location())).toList())));
+forEachPage(layout.getStatesPrefix().resolve(jobId), objects -> deleter.deleteObjects(objects.stream().filter(object -> isProbe(object.location())).toList()));
   }
 
   private List<Location> getJobPrefixes(String jobId) {
     return List.of(
         layout.getDataPrefix().resolve(jobId),
         layout.getManifestPrefix(jobId),
-        layout.getJobPrefix(jobId),
-        layout.getStatesPrefix().resolve(jobId));
+        layout.getJobPrefix(jobId));
   }
 
   /**
