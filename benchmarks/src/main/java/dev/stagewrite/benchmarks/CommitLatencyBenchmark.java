@@ -21,6 +21,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -124,11 +125,16 @@ public final class CommitLatencyBenchmark implements Callable<Integer> {
     int drainCount = Math.min(slotCount, batchCount);
     Parallelism feeders = Parallelism.ofThreads(FEEDER_COUNT);
     AtomicLong lastFragmentNanos = new AtomicLong(Long.MIN_VALUE);
+    AtomicBoolean isCommitStarted = new AtomicBoolean();
+    AtomicLong visibleNanos = new AtomicLong();
     IntConsumer addFragment =
         position -> {
           Fragment fragment = SyntheticJob.createFragment(job, order[position]);
           lastFragmentNanos.accumulateAndGet(System.nanoTime(), Math::max);
           committer.addFragment(fragment);
+          if (committer.isComplete() && !isCommitStarted.getAndSet(true)) {
+            committer.commitJob(0, result -> visibleNanos.set(System.nanoTime()));
+          }
         };
     feeders.forEachIndex(batchCount - drainCount, addFragment);
     long drainStartNanos = System.nanoTime();
@@ -142,8 +148,7 @@ public final class CommitLatencyBenchmark implements Callable<Integer> {
                   .minusNanos(System.nanoTime() - drainStartNanos));
           addFragment.accept(batchCount - drainCount + offset);
         });
-    AtomicLong visibleNanos = new AtomicLong();
-    committer.commitJob(0, result -> visibleNanos.set(System.nanoTime()));
+
     SyntheticJob.checkTable(table, batchCount);
     return (visibleNanos.get() - lastFragmentNanos.get()) / 1e6;
   }

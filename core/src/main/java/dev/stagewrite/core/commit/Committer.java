@@ -15,6 +15,7 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -108,17 +109,8 @@ public final class Committer {
       if (observation.state().status() == JobState.Status.OPEN
           && observation.state().planId().equals(job.getPlanId())) {
         CommitBase base = CommitBase.read(job, observation, table.findHead().orElse(null));
-        if (preparedBase.getAndSet(base) == null) {
-          ManifestDescriptor manifest =
-              new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
-          VersionBuilder.Candidate candidate =
-              VersionBuilder.buildVersion(
-                  job,
-                  List.of(new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of())),
-                  base,
-                  base.getVersion());
-          Json.encodeRecord(observation.state().toCommitting(candidate.update()));
-        }
+        preparedBase.set(base);
+        rehearseEncoding(base);
       }
     } catch (StagewriteException e) {
       LOGGER.debug("job={} was not prepared: {}", job.getId(), e.getMessage());
@@ -298,6 +290,31 @@ public final class Committer {
     return result;
   }
 
+  /** Encodes a commit of the real size and discards it. */
+  private void rehearseEncoding(CommitBase base) {
+    ManifestDescriptor manifest =
+        new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
+    List<RangeRecord> ranges =
+        Collections.nCopies(
+            job.getPlan().countRanges(),
+            new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of()));
+    VersionBuilder.Candidate candidate =
+        VersionBuilder.buildVersion(job, ranges, base, base.getVersion());
+    int sizeBytes = candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
+LOGGER.debug("job={} would commit now with {} requests and {} bytes of metadata", job.getId(), listRequests(candidate).size(), sizeBytes);
+    Json.encodeRecord(base.openState().state().toCommitting(candidate.update()));
+  }
+
+  private List<Runnable> listRequests(VersionBuilder.Candidate candidate) {
+    List<Runnable> requests = new ArrayList<>();
+    candidate
+        .files()
+        .forEach(
+            (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
+    requests.addAll(collector.getPendingRequests());
+    return requests;
+  }
+
   private void collectFragment(Fragment fragment) {
     job.checkFragment(fragment, generationOfIndex);
     collector.addFragment(fragment);
@@ -310,7 +327,7 @@ public final class Committer {
   }
 
   private void recoverFragments(BitSet indexes) {
-    reader.readFragments(indexes.stream().toArray(), generationOfIndex, this::collectFragment);
+    reader.readFragments(indexes, generationOfIndex, this::collectFragment);
   }
 
   private List<RangeRecord> recoverAllRanges() {
@@ -335,12 +352,7 @@ public final class Committer {
       List<RangeRecord> ranges, CommitBase base, long baseVersion) {
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, baseVersion);
-    List<Runnable> requests = new ArrayList<>();
-    candidate
-        .files()
-        .forEach((location, content) -> requests.add(() -> table.writeFile(location, content)));
-    requests.addAll(collector.getPendingRequests());
-    StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
+    StagingReader.getWideParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return candidate;
   }
 

@@ -18,7 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a job's range records and fragment records by key. It writes nothing. */
 public final class StagingReader {
-  private static final int REQUEST_CONCURRENCY = 512;
+  private static final int REQUEST_CONCURRENCY = 1024;
+
+  /**
+   * Ranges that are read together. A range is encoded by one thread at a time, so this many cores
+   * can encode.
+   */
+  private static final int INTERLEAVED_RANGE_COUNT = 16;
+
   private final Job job;
 
   /** What is staged, and the batches that are not. */
@@ -45,7 +52,7 @@ public final class StagingReader {
         IntStream.range(0, plan.countRanges()).toArray(),
         (rangeIndex, range) -> addBatches.accept(rangeIndex * plan.rangeSize(), range.totals()));
     readFragments(
-        missingIndexes.stream().toArray(),
+        missingIndexes,
         index -> null,
         fragment -> addBatches.accept(fragment.batchIndex(), StagedTotals.of(plan, fragment)));
     return new Progress(requireNonNull(totals.get()), missingIndexes);
@@ -72,9 +79,10 @@ public final class StagingReader {
 
   /** Passes each existing record to {@code consumer}, concurrently. */
   void readFragments(
-      int[] batchIndexes,
+      BitSet indexes,
       IntFunction<@Nullable String> generationOfIndex,
       Consumer<Fragment> consumer) {
+    int[] batchIndexes = interleaveRanges(indexes);
     getWideParallelism(job)
         .forEachIndex(
             batchIndexes.length,
@@ -82,6 +90,21 @@ public final class StagingReader {
                 job.findFragment(
                         batchIndexes[offset], generationOfIndex.apply(batchIndexes[offset]))
                     .ifPresent(consumer));
+  }
+
+  private int[] interleaveRanges(BitSet indexes) {
+    int rangeSize = Math.min(job.getPlan().rangeSize(), job.getPlan().batchCount());
+    int groupSize = rangeSize * INTERLEAVED_RANGE_COUNT;
+    IntStream.Builder order = IntStream.builder();
+    for (int groupStart = 0; groupStart < indexes.length(); groupStart += groupSize) {
+      for (int position = 0; position < groupSize; position++) {
+        order.add(
+            groupStart
+                + position % INTERLEAVED_RANGE_COUNT * rangeSize
+                + position / INTERLEAVED_RANGE_COUNT);
+      }
+    }
+    return order.build().filter(indexes::get).toArray();
   }
 
   /** Returns the parallelism for many small requests, whose time is latency alone. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -26,8 +27,12 @@ import org.jspecify.annotations.Nullable;
  * publish it there.
  */
 final class VersionBuilder {
-  /** The files to write, and the pointer update that publishes them. */
-  record Candidate(Map<Location, byte[]> files, PointerUpdate update, CommitResult result) {}
+  /**
+   * The encoders of the files to write, which may run in parallel, and the pointer update that
+   * publishes them.
+   */
+  record Candidate(
+      Map<Location, Supplier<byte[]>> files, PointerUpdate update, CommitResult result) {}
 
   private VersionBuilder() {}
 
@@ -87,11 +92,11 @@ final class VersionBuilder {
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
     PointerUpdate update = table.prepareUpdate(head);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
-    Map<Location, byte[]> files = new LinkedHashMap<>();
+    Map<Location, Supplier<byte[]>> files = new LinkedHashMap<>();
     files.put(
         manifestList,
-        ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
-    files.put(metadataFile, editor.encodeMetadata(metadataFile));
+        () -> ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
+    files.put(metadataFile, () -> editor.encodeMetadata(metadataFile));
     return new Candidate(files, update, result);
   }
 

@@ -117,8 +117,15 @@ public final class GarbageCollector {
         looseObjects.stream()
             .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
             .toList());
-parallelism.forEach(uploads.stream().filter(upload -> states.containsKey(getOwnerName(upload.location()))).toList(), deleter::abortUpload);
-uploads.stream().map(ObjectStore.IncompleteUpload::location).filter(location -> getOwnerName(location).isEmpty()).forEach(unknownLocations::add);
+    parallelism.forEach(
+        uploads.stream()
+            .filter(upload -> states.containsKey(getOwnerName(upload.location())))
+            .toList(),
+        deleter::abortUpload);
+    uploads.stream()
+        .map(ObjectStore.IncompleteUpload::location)
+        .filter(location -> getOwnerName(location).isEmpty())
+        .forEach(unknownLocations::add);
     looseObjects.stream()
         .map(ObjectInfo::location)
         .filter(
@@ -230,7 +237,6 @@ uploads.stream().map(ObjectStore.IncompleteUpload::location).filter(location -> 
         location ->
             isProbe(location)
                 || !(evidence.files().containsFile(location)
-                    
                     || (isRetained && planPrefix.relativize(location).isPresent()));
     parallelism.forEach(
         getJobPrefixes(jobId),
@@ -240,8 +246,13 @@ uploads.stream().map(ObjectStore.IncompleteUpload::location).filter(location -> 
                 objects ->
                     deleter.deleteObjects(
                         objects.stream()
-                            .filter(object -> isGarbage.test(object.location())).toList())));
-forEachPage(layout.getStatesPrefix().resolve(jobId), objects -> deleter.deleteObjects(objects.stream().filter(object -> isProbe(object.location())).toList()));
+                            .filter(object -> isGarbage.test(object.location()))
+                            .toList())));
+    forEachPage(
+        layout.getStatesPrefix().resolve(jobId),
+        objects ->
+            deleter.deleteObjects(
+                objects.stream().filter(object -> isProbe(object.location())).toList()));
   }
 
   private List<Location> getJobPrefixes(String jobId) {
