@@ -300,8 +300,13 @@ public final class Committer {
             new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of()));
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, base.getVersion());
-    int sizeBytes = candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
-LOGGER.debug("job={} would commit now with {} requests and {} bytes of metadata", job.getId(), listRequests(candidate).size(), sizeBytes);
+    int sizeBytes =
+        candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
+    LOGGER.debug(
+        "job={} would commit now with {} requests and {} bytes of metadata",
+        job.getId(),
+        listRequests(candidate).size(),
+        sizeBytes);
     Json.encodeRecord(base.openState().state().toCommitting(candidate.update()));
   }
 

@@ -207,9 +207,6 @@ final class PartitionReplacer {
     if (encodedValue == null) {
       return summary.containsNull();
     }
-    if (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE) {
-      return true; // Bounds exclude NaN.
-    }
     Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
     Object value = Conversions.fromByteBuffer(type, encodedValue);
     return summary.lowerBound() != null

@@ -35,6 +35,10 @@ final class PartitionSpecAssigner {
               + COLUMN
               + "\\s*(?<close>\\))?\\s*(?:,|$)");
 
+  /** pyiceberg skips matching uuid and double partitions, and Iceberg Java skips NaN partitions. */
+  private static final Set<Type.TypeID> UNSAFE_IDENTITY_TYPES =
+      Set.of(Type.TypeID.UUID, Type.TypeID.FLOAT, Type.TypeID.DOUBLE);
+
   private record Term(int sourceId, String transform, String name) {
     boolean matchesField(PartitionField field) {
       return field.sourceId() == sourceId && field.transform().toString().equals(transform);
@@ -117,10 +121,10 @@ final class PartitionSpecAssigner {
           "Cannot partition by %s of column '%s', which has type %s or is inside a list or map",
           transform, column, source.type());
     }
-    if (function.equals("identity") && source.type().typeId() == Type.TypeID.UUID) {
+    if (function.equals("identity") && UNSAFE_IDENTITY_TYPES.contains(source.type().typeId())) {
       throw StagewriteException.ofInvalidInput(
-          "Cannot partition by the uuid column '%s' itself: pyiceberg's filters on it would miss rows. Use bucket(N, %s)",
-          column, column);
+          "Cannot partition by column '%s' of type %s: readers' filters on such partitions miss rows. Cast it to a decimal or string, or use bucket(N, COLUMN) for a uuid",
+          column, source.type());
     }
     return new Term(
         source.fieldId(),

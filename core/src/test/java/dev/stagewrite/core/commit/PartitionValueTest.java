@@ -29,7 +29,6 @@ class PartitionValueTest {
   private static final Map<Type, List<Object>> VALUES =
       Map.of(
           Types.BooleanType.get(), List.of(true, false),
-          Types.DoubleType.get(), List.of(Double.NaN, -0.0, 0.0, 1.5),
           Types.DateType.get(), List.of(-1, 0, 20_000),
           Types.TimestampType.withZone(), List.of(-1L, 0L, 1L << 50),
           Types.DecimalType.of(38, 2),

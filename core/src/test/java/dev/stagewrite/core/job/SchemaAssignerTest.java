@@ -138,6 +138,12 @@ class SchemaAssignerTest {
             "id,,at")) {
       assertFailure(() -> commitSchema(OVERWRITE, EVENTS, text), ErrorCode.INVALID_INPUT);
     }
+    for (Type type : List.of(Types.UUIDType.get(), Types.FloatType.get(), Types.DoubleType.get())) {
+      assertFailure(
+          () -> commitSchema(OVERWRITE, new Schema(optional(1, "a", type)), "a"),
+          ErrorCode.INVALID_INPUT,
+          "miss rows");
+    }
     assertFailure(
         () -> commitSchema(OVERWRITE_PARTITIONS, EVENTS),
         ErrorCode.INVALID_INPUT,
