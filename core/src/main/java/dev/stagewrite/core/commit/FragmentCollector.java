@@ -50,12 +50,12 @@ final class FragmentCollector {
     final Map<Location, byte[]> unwrittenFiles = new ConcurrentSkipListMap<>();
     final Map<Location, Long> uncheckedSizes = new ConcurrentSkipListMap<>();
     final AtomicBoolean isRecordStarted = new AtomicBoolean();
+    final AtomicBoolean isFlushedBeforeEnd = new AtomicBoolean();
     final AtomicBoolean isWritingEarly = new AtomicBoolean();
     volatile @Nullable RangeBuilder builder;
     volatile @Nullable RangeRecord record;
 
-    /** Guarded by the collector. */
-    StagedTotals totals = StagedTotals.ZERO;
+    volatile StagedTotals totals = StagedTotals.ZERO;
 
     Range(int index) {
       this.index = index;
@@ -157,6 +157,9 @@ final class FragmentCollector {
         && range.isRecordStarted.compareAndSet(false, true)) {
       getParallelism().executor().execute(() -> storeRange(range));
     }
+    if (missingCount <= plan.rangeSize() && ranges.size() > 1 && job.getSpec().isPartitioned()) {
+      flushNearlyFinishedRange();
+    }
     if (bufferedBytes.get() > BUFFER_LIMIT_BYTES) {
       Range largest = Collections.max(ranges, Comparator.comparingLong(Range::getBufferedBytes));
       synchronized (largest) {
@@ -179,6 +182,24 @@ final class FragmentCollector {
         range.uncheckedSizes.clear();
         range.isRecordStarted.set(true);
         finishRange(range, record);
+      }
+    }
+  }
+
+  /**
+   * Near the end of a job, encodes the sorted entries of a range that is 90% complete, so that they
+   * do not delay the commit.
+   */
+  private void flushNearlyFinishedRange() {
+    for (Range range : ranges) {
+      if (range.record == null
+          && 10L * range.totals.batchCount() >= 9L * (range.endBatchIndex - range.firstBatchIndex)
+          && range.isFlushedBeforeEnd.compareAndSet(false, true)) {
+        synchronized (range) {
+          range.flushEntries();
+        }
+        writeFilesEarly(range);
+        return;
       }
     }
   }

@@ -16,11 +16,16 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one manifest and its checksum file in memory. Not thread-safe. */
 final class ManifestEncoder {
+  /** Iceberg defaults to gzip level 9. journal/manifest-size.md compares the levels. */
+  private static final Map<String, String> WRITER_PROPERTIES =
+      Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
+
   private final InMemoryOutputFile output;
   private final ManifestWriter<DataFile> writer;
   private final Map<String, Integer> checksums = new LinkedHashMap<>();
@@ -35,7 +40,7 @@ final class ManifestEncoder {
                 .getManifestPrefix(job.getId())
                 .resolve(table.getEnvironment().generateUuid() + ".avro")
                 .uri());
-    writer = ManifestFiles.write(2, spec, output, snapshotId);
+    writer = ManifestFiles.write(2, spec, output, snapshotId, WRITER_PROPERTIES);
   }
 
   void addFile(DataFile file, int crc32c) {
