@@ -16,6 +16,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.query.inspect.StagedResultChecker;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -167,6 +168,7 @@ final class JobExecution implements JobListener {
                   OutageRetries.callThroughOutage(
                       entry.key(), () -> isStopped, () -> commitJob(announceResult)));
             } else {
+              StagedResultChecker.checkStagedResult(job, committer);
               endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
             }
           } catch (RuntimeException | Error e) {
@@ -176,6 +178,7 @@ final class JobExecution implements JobListener {
   }
 
   private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
+    StagedResultChecker.checkStagedResult(job, committer);
     return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
   }
 

@@ -265,7 +265,6 @@ class ClusterTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void failedCheckRefusesTheCommit() {
     cluster.startCoordinator();
     cluster.startWorker(1);
