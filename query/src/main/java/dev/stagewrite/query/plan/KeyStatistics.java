@@ -4,29 +4,19 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.input.FieldMapping;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.ValueRange;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Type;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the bounds of an integer column in each row group of an input. */
 final class KeyStatistics {
-  private static final Set<ConvertedType> SIGNED_TYPES =
-      Set.of(ConvertedType.INT_8, ConvertedType.INT_16, ConvertedType.INT_32, ConvertedType.INT_64);
-
   private KeyStatistics() {}
 
   /**
@@ -71,7 +61,7 @@ final class KeyStatistics {
         footer.getFields().stream()
             .filter(field -> hasName(input, field.getRoot(), column))
             .toList();
-    if (fields.size() != 1 || !isSignedInteger(fields.get(0).getRoot())) {
+    if (fields.size() != 1) {
       return Optional.empty();
     }
     FileMetaData metadata = footer.getMetadata();
@@ -81,25 +71,16 @@ final class KeyStatistics {
       if (rowGroup.getNum_rows() == 0) {
         continue;
       }
-      Statistics statistics =
-          Objects.requireNonNullElseGet(
-              rowGroup
-                  .getColumns()
-                  .get(fields.get(0).firstLeafIndex())
-                  .getMeta_data()
-                  .getStatistics(),
-              Statistics::new);
-      long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
+      ValueRange range = ValueRange.of(fields.get(0), rowGroup);
       long minimum = Long.MAX_VALUE;
       long maximum = Long.MIN_VALUE;
-      if (nullCount != rowGroup.getNum_rows()) {
-        OptionalLong lower = decodeBound(statistics.getMin_value());
-        OptionalLong upper = decodeBound(statistics.getMax_value());
-        if (lower.isEmpty() || upper.isEmpty() || lower.getAsLong() > upper.getAsLong()) {
-          return Optional.empty();
-        }
-        minimum = lower.getAsLong();
-        maximum = upper.getAsLong();
+      if (range.lower() instanceof BigDecimal lower
+          && range.upper() instanceof BigDecimal upper
+          && lower.compareTo(upper) <= 0) {
+        minimum = lower.longValueExact();
+        maximum = upper.longValueExact();
+      } else if (range.mayHaveValue()) {
+        return Optional.empty();
       }
       long sizeBytes =
           rowGroup.getColumns().stream()
@@ -113,24 +94,9 @@ final class KeyStatistics {
               Math.max(1, sizeBytes),
               minimum,
               maximum,
-              nullCount != 0));
+              range.mayHaveNull()));
     }
     return Optional.of(rowGroups);
-  }
-
-  private static boolean isSignedInteger(SchemaElement element) {
-    return (element.getType() == Type.INT32 || element.getType() == Type.INT64)
-        && (element.isSetConverted_type()
-            ? SIGNED_TYPES.contains(element.getConverted_type())
-            : !element.isSetLogicalType());
-  }
-
-  private static OptionalLong decodeBound(byte @Nullable [] bytes) {
-    if (bytes == null || (bytes.length != Integer.BYTES && bytes.length != Long.BYTES)) {
-      return OptionalLong.empty();
-    }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    return OptionalLong.of(bytes.length == Integer.BYTES ? buffer.getInt() : buffer.getLong());
   }
 
   private static boolean hasName(PinnedInput input, SchemaElement element, String column) {

@@ -271,7 +271,7 @@ class KeyLocalTest {
         "SELECT CASE WHEN v % 100 = 0 THEN v % 7 ELSE 3 END AS k, v, (v * 7919 % 100003)::VARCHAR || repeat('x', 200) AS s FROM range(800000) t(v)",
         3);
     String sql =
-        "SELECT k, v, s, n FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s) AS n FROM e) WHERE n % 1000 = 0";
+        "SELECT k, v, s, n FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s, v) AS n FROM e) WHERE n % 1000 = 0";
     Job job = fixture.openJob(fixture.createRequest(sql));
     try (BatchRunner runner = new BatchRunner(job, directory, 150_000_000)) {
       IntStream.range(0, job.getPlan().batchCount())
