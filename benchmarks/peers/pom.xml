@@ -24,8 +24,19 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-aws-bundle</artifactId>
-      <!-- The last release with the Apache 4 HTTP client, which S3A needs. -->
-      <version>1.11.0</version>
+      <version>${iceberg.version}</version>
+    </dependency>
+    <!-- S3A needs this client, which the bundle of Iceberg 1.12 no longer has. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>apache-client</artifactId>
+      <version>2.54.17</version>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- S3A reads the inputs, with the AWS SDK of Iceberg's bundle. -->
     <dependency>
