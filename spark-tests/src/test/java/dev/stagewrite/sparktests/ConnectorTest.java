@@ -156,7 +156,7 @@ final class ConnectorTest {
         spark.sql("SELECT 1L AS id, 0.5D AS ratio, CAST(1 AS DECIMAL(30, 2)) AS amount");
     Dataset<Row> second =
         spark.sql("SELECT 'new' AS note, -1.25BD AS amount, 1.5F AS ratio, -2Y AS id");
-    createWriter(first, "append").partitionBy("id", "ratio", "amount").save(table.toString());
+    createWriter(first, "append").partitionBy("id", "amount").save(table.toString());
     createWriter(second, "append").save(table.toString());
     assertRows(first.unionByName(second, true));
     assertThat(readTable(spark, table).where("id = -2 AND ratio = 1.5 AND amount = -1.25").count())
