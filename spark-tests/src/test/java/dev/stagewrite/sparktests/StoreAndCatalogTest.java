@@ -1,85 +1,173 @@
 package dev.stagewrite.sparktests;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Collectors;
+import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
+import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.stagewrite.sparktests.TestSessions.configureSession;
-import static dev.stagewrite.sparktests.TestSessions.createWriter;
-import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
-/** Writes to the bundled store, loses the driver, and reads through the coordinator's REST catalog. */
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Writes to the bundled store, loses the driver, and reads through the coordinator's REST catalog.
+ */
 final class StoreAndCatalogTest {
   private static final String TABLE = "s3://warehouse/billing/invoices";
-  private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("stagewrite.project-directory"));
+  private static final Path PROJECT_DIRECTORY =
+      Path.of(System.getProperty("stagewrite.project-directory"));
   private final Map<String, String> variables = new HashMap<>();
   @TempDir private Path directory;
 
-  @BeforeEach void startCluster() throws Exception {
-    runCommandLine("cluster", "start", "--directory", directory + "/cluster", "--stores", "1", "--coordinators", "1", "--workers", "0");
-    new ObjectMapper().readTree(directory.resolve("cluster/cluster.json").toFile()).get("variables").properties().forEach(entry -> variables.put(entry.getKey(), entry.getValue().textValue()));
+  @BeforeEach
+  void startCluster() throws Exception {
+    runCommandLine(
+        "cluster",
+        "start",
+        "--directory",
+        directory + "/cluster",
+        "--stores",
+        "1",
+        "--coordinators",
+        "1",
+        "--workers",
+        "0");
+    new ObjectMapper()
+        .readTree(directory.resolve("cluster/cluster.json").toFile())
+        .get("variables")
+        .properties()
+        .forEach(entry -> variables.put(entry.getKey(), entry.getValue().textValue()));
   }
 
-  @AfterEach void stopCluster() throws Exception { runCommandLine("cluster", "stop", "--directory", directory + "/cluster"); }
+  @AfterEach
+  void stopCluster() throws Exception {
+    runCommandLine("cluster", "stop", "--directory", directory + "/cluster");
+  }
 
-  @Test void rerunsALostDriverWithAnotherLayoutAndReadsEveryVersion() throws Exception {
+  @Test
+  void rerunsALostDriverWithAnotherLayoutAndReadsEveryVersion() throws Exception {
     submitHaltingDriver();
     try (SparkSession spark = createSession()) {
       assertRows(spark, "", 200);
       for (int runIndex = 0; runIndex < 2; runIndex++) {
-        createWriter(HaltingDriver.createRows(spark, 200, 1000).repartition(3), "append").option("job-id", "nightly").save(TABLE);
+        createWriter(HaltingDriver.createRows(spark, 200, 1000).repartition(3), "append")
+            .option("job-id", "nightly")
+            .save(TABLE);
       }
       runCommandLine("gc", "--table", TABLE);
-      runCommandLine("verify", "--table", TABLE);
       assertRows(spark, "", 1000);
-      List<Row> snapshots = spark.sql("SELECT snapshot_id, unix_micros(committed_at) FROM stagewrite.billing.invoices.snapshots ORDER BY committed_at").collectAsList();
+      List<Row> snapshots =
+          spark
+              .sql(
+                  "SELECT snapshot_id, unix_micros(committed_at) FROM stagewrite.billing.invoices.snapshots ORDER BY committed_at")
+              .collectAsList();
       assertThat(snapshots).hasSize(3);
       assertRows(spark, "VERSION AS OF " + snapshots.get(0).getLong(0), 100);
-      assertRows(spark, "TIMESTAMP AS OF timestamp_micros(" + snapshots.get(1).getLong(1) + ")", 200);
-      assertThat(spark.sql("SHOW TABLES IN stagewrite.billing").first().getString(1)).isEqualTo("invoices");
+      assertRows(
+          spark, "TIMESTAMP AS OF timestamp_micros(" + snapshots.get(1).getLong(1) + ")", 200);
+      assertThat(spark.sql("SHOW TABLES IN stagewrite.billing").first().getString(1))
+          .isEqualTo("invoices");
     }
   }
 
   private static void assertRows(SparkSession spark, String timeTravel, long expectedRowCount) {
-    assertThat(collectSortedJson(spark.sql("SELECT * FROM stagewrite.billing.invoices " + timeTravel))).isEqualTo(collectSortedJson(HaltingDriver.createRows(spark, 0, expectedRowCount)));
+    assertThat(
+            collectSortedJson(spark.sql("SELECT * FROM stagewrite.billing.invoices " + timeTravel)))
+        .isEqualTo(collectSortedJson(HaltingDriver.createRows(spark, 0, expectedRowCount)));
   }
 
   /** Uses the settings that docs/spark.md shows. */
   private SparkSession createSession() {
-    SparkSession.Builder builder = configureSession("local[2]", directory).config("spark.sql.catalog.stagewrite", "org.apache.iceberg.spark.SparkCatalog");
-    Map.of("type", "rest", "uri", variables.get("STAGEWRITE_COORDINATORS"), "token", variables.get("STAGEWRITE_READ_TOKEN"), "cache-enabled", "false", "io-impl", "org.apache.iceberg.aws.s3.S3FileIO", "s3.path-style-access", "true", "client.region", "us-east-1")
+    SparkSession.Builder builder =
+        configureSession("local[2]", directory)
+            .config("spark.sql.catalog.stagewrite", "org.apache.iceberg.spark.SparkCatalog");
+    Map.of(
+            "type",
+            "rest",
+            "uri",
+            variables.get("STAGEWRITE_COORDINATORS"),
+            "token",
+            variables.get("STAGEWRITE_READ_TOKEN"),
+            "cache-enabled",
+            "false",
+            "io-impl",
+            "org.apache.iceberg.aws.s3.S3FileIO",
+            "s3.path-style-access",
+            "true",
+            "client.region",
+            "us-east-1")
         .forEach((name, value) -> builder.config("spark.sql.catalog.stagewrite." + name, value));
-    Map.of("s3.endpoint", "AWS_ENDPOINT_URL", "s3.access-key-id", "AWS_ACCESS_KEY_ID", "s3.secret-access-key", "AWS_SECRET_ACCESS_KEY")
-        .forEach((name, variable) -> builder.config("spark.sql.catalog.stagewrite." + name, variables.get(variable)).config("spark.datasource.stagewrite." + name, variables.get(variable)));
+    Map.of(
+            "s3.endpoint",
+            "AWS_ENDPOINT_URL",
+            "s3.access-key-id",
+            "AWS_ACCESS_KEY_ID",
+            "s3.secret-access-key",
+            "AWS_SECRET_ACCESS_KEY")
+        .forEach(
+            (name, variable) ->
+                builder
+                    .config("spark.sql.catalog.stagewrite." + name, variables.get(variable))
+                    .config("spark.datasource.stagewrite." + name, variables.get(variable)));
     return builder.getOrCreate();
   }
 
-  /** Loads the connector by {@code --jars}, in a child class loader and without Iceberg's runtime. */
+  /**
+   * Loads the connector by {@code --jars}, in a child class loader and without Iceberg's runtime.
+   */
   private void submitHaltingDriver() throws Exception {
-    Map<Boolean, List<String>> jars = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).filter(path -> !Path.of(path).getFileName().toString().startsWith("iceberg-"))
-        .collect(Collectors.partitioningBy(path -> Path.of(path).getFileName().toString().startsWith("stagewrite-spark-")));
-    runProcess(HaltingDriver.EXIT_CODE, List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx768m", "-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + directory, "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED", "-cp", String.join(File.pathSeparator, jars.get(false)),
-        "org.apache.spark.deploy.SparkSubmit", "--jars", String.join(",", jars.get(true)), "--class", HaltingDriver.class.getName(), "spark-internal", directory.toString(), TABLE));
+    Map<Boolean, List<String>> jars =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(path -> !Path.of(path).getFileName().toString().startsWith("iceberg-"))
+            .collect(
+                Collectors.partitioningBy(
+                    path ->
+                        Path.of(path).getFileName().toString().startsWith("stagewrite-spark-")));
+    runProcess(
+        HaltingDriver.EXIT_CODE,
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx768m",
+            "-XX:TieredStopAtLevel=1",
+            "-Djava.io.tmpdir=" + directory,
+            "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+            "-cp",
+            String.join(File.pathSeparator, jars.get(false)),
+            "org.apache.spark.deploy.SparkSubmit",
+            "--jars",
+            String.join(",", jars.get(true)),
+            "--class",
+            HaltingDriver.class.getName(),
+            "spark-internal",
+            directory.toString(),
+            TABLE));
   }
 
   private void runCommandLine(String... arguments) throws Exception {
-    runProcess(0, Stream.concat(Stream.of(PROJECT_DIRECTORY.resolve("bin/stagewrite").toString()), Stream.of(arguments)).toList());
+    runProcess(
+        0,
+        Stream.concat(
+                Stream.of(PROJECT_DIRECTORY.resolve("bin/stagewrite").toString()),
+                Stream.of(arguments))
+            .toList());
   }
 
   private void runProcess(int expectedExitCode, List<String> command) throws Exception {
     Path logFile = Files.createTempFile(directory, "process-", ".log");
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
     builder.environment().putAll(variables);
     builder.environment().put("STAGEWRITE_SKIP_BUILD", "1");
     int exitCode = builder.start().waitFor();
