@@ -1,8 +1,8 @@
 package dev.stagewrite.systemtests.s3;
 
-import dev.stagewrite.cli.local.JavaProcesses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cli.local.JavaProcesses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -102,8 +102,20 @@ final class StoreProcesses implements AutoCloseable {
         IntStream.range(0, nodeCount)
             .mapToObj(target -> "127.0.0.1:" + getPeerPort(node, target))
             .collect(Collectors.joining(","));
-    ProcessBuilder builder = JavaProcesses.prepareCommand(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Djava.io.tmpdir=" + Files.createDirectories(getTemporaryDirectory(node))),
- List.of("store", "--directory=" + getDisk(node), "--port=" + (basePort + node), "--peers=" + peers, "--node-index=" + node), InProcessStore.CREDENTIALS);
+    ProcessBuilder builder =
+        JavaProcesses.prepareCommand(
+            List.of(
+                "-Xmx384m",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Djava.io.tmpdir=" + Files.createDirectories(getTemporaryDirectory(node))),
+            List.of(
+                "store",
+                "--directory=" + getDisk(node),
+                "--port=" + (basePort + node),
+                "--peers=" + peers,
+                "--node-index=" + node),
+            InProcessStore.CREDENTIALS);
     processes.put(
         node,
         builder
