@@ -1,5 +1,8 @@
 package dev.stagewrite.cli;
 
+import dev.stagewrite.cli.demo.DemoCommand;
+import dev.stagewrite.cli.inspect.QueryCommand;
+import dev.stagewrite.cli.inspect.VerifyCommand;
 import dev.stagewrite.cli.job.JobCommand;
 import dev.stagewrite.cli.job.RunCommand;
 import dev.stagewrite.cli.local.ClusterCommand;
@@ -37,8 +40,11 @@ import picocli.CommandLine.Option;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           RunCommand.class,
           JobCommand.class,
+          VerifyCommand.class,
+          QueryCommand.class,
           HistoryCommand.class,
           FilesCommand.class,
           RollbackCommand.class,

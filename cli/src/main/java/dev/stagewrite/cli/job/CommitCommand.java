@@ -5,7 +5,9 @@ import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.RetryPolicy;
+import dev.stagewrite.query.inspect.StagedResultChecker;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,12 +46,14 @@ final class CommitCommand implements Runnable {
         job.applyUnlessEnded(
             openedJob -> {
               Committer committer = new Committer(openedJob);
-              return waitPolicy.retryOn(ErrorCode.FRAGMENTS_MISSING, () -> commitJob(committer));
+              return waitPolicy.retryOn(
+                  ErrorCode.FRAGMENTS_MISSING, () -> commitJob(openedJob, committer));
             },
             result -> result));
   }
 
-  private CommitResult commitJob(Committer committer) {
+  private CommitResult commitJob(Job openedJob, Committer committer) {
+    StagedResultChecker.checkStagedResult(openedJob, committer);
     return baseVersion == null ? committer.commitJob() : committer.commitJob(baseVersion);
   }
 }
