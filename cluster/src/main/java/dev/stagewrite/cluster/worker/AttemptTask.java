@@ -1,9 +1,13 @@
 package dev.stagewrite.cluster.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -101,7 +105,11 @@ final class AttemptTask {
   }
 
   private Batch createBatch(BatchRunner runner) {
-    return runner.createBatch(assignment.batchIndex());
+    String input = assignment.input();
+    return input == null
+        ? runner.createBatch(assignment.batchIndex())
+        : runner.createBatch(
+            assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
   }
 
   private Optional<Fragment> runBatch(Job job, Batch batch) {

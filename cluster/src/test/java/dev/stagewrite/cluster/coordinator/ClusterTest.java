@@ -110,6 +110,7 @@ class ClusterTest {
           return progress.phase() == JobProgress.Phase.RUNNING && progress.stagedBatchCount() == 10;
         });
     worker.drainAttempts(Duration.ZERO);
+    cluster.disconnectWorker(worker);
     isCutOff.set(true);
     waitUntil(second::isActive);
     Set<String> rewrittenIndexes = ConcurrentHashMap.newKeySet();
@@ -353,7 +354,6 @@ class ClusterTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void sendsInputsOfLargePlanWithTheirAssignments() {
     QueryRequest request = cluster.createRequest("result", 1100);
     cluster.startCoordinator();
@@ -400,14 +400,13 @@ class ClusterTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("Needs a later version of the query module")
   void runsExchangeInProcessAndLeavesNoScratchFiles() {
     QueryRequest request =
         cluster.createRequest(
             "result",
             "job",
             4,
-            "SELECT id % 20 AS id, count(*) AS row_count FROM events GROUP BY ALL");
+            "SELECT customer AS id, count(*) AS row_count FROM events GROUP BY customer");
     try (InProcessCluster local =
         new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(2))) {
       assertThat(local.explainQuery(request).mapBatchCount()).isPositive();

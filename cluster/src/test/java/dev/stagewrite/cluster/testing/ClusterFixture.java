@@ -178,7 +178,7 @@ public final class ClusterFixture implements AutoCloseable {
         for (int index = 0; index < fileCount; index++) {
           statement.execute(
               String.format(
-                  "COPY (SELECT range AS id FROM range(%d, %d)) TO '%s/%03d.parquet'",
+                  "COPY (SELECT range AS id, range * 7 %% 20 AS customer FROM range(%d, %d)) TO '%s/%03d.parquet'",
                   index * ROWS_PER_FILE, (index + 1) * ROWS_PER_FILE, input, index));
         }
       } catch (SQLException | IOException e) {
