@@ -24,8 +24,8 @@ coordinator does not do: the commit repeats pending checks. The three changes we
 With the machine overloaded (load average 55 to 130) the final code took 85, 311 and 138 ms. With all 600 last batches in one burst, the
 120 ms version took 259, 286 and 209 ms on 4 cores; that was not measured again.
 
-At 2.5 million batches and 6,000 slots, one run of the 120 ms version took 196 ms, and one run of the final code took 200 ms on the
-overloaded machine. Both fitted in 1 GB.
+At 2.5 million batches and 6,000 slots, one run of the 120 ms version took 196 ms, and the final code took 200 and 360 ms on the
+overloaded machine. All fitted in 1 GB.
 
 ## Partitioned tables
 
