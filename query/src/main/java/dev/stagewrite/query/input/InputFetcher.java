@@ -86,7 +86,7 @@ public final class InputFetcher {
         Map<List<SchemaElement>, List<FileSelection>> selectionsBySchema = new LinkedHashMap<>();
         environment
             .parallelism()
-            .withLimit(FOOTER_CONCURRENCY)
+            .limitTo(FOOTER_CONCURRENCY)
             .map(
                 files,
                 file -> footerReader.apply(file).map(footer -> selector.selectParts(file, footer)))
@@ -140,7 +140,7 @@ public final class InputFetcher {
 
   private ScratchFile writeFile(ParquetAssembler assembler, ScratchFile file) throws IOException {
     try {
-      assembler.writeFile(file.getPath(), environment.parallelism().withLimit(CHUNK_CONCURRENCY));
+      assembler.writeFile(file.getPath(), environment.parallelism().limitTo(CHUNK_CONCURRENCY));
       return file;
     } catch (IOException | RuntimeException e) {
       file.deleteFile();
