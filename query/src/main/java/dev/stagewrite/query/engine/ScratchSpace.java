@@ -35,10 +35,7 @@ public final class ScratchSpace implements AutoCloseable {
   private static final Path MEMORY_ROOT = Path.of("/dev/shm");
   private static final Map<Path, ScratchSpace> OPEN_SPACES = new HashMap<>();
 
-  static {
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(ScratchSpace::deleteAll, "stagewrite-scratch-cleanup"));
-  }
+  
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -122,11 +119,7 @@ public final class ScratchSpace implements AutoCloseable {
     }
   }
 
-  private static void deleteAll() {
-    synchronized (OPEN_SPACES) {
-      OPEN_SPACES.values().forEach(ScratchSpace::deleteSelf);
-    }
-  }
+  
 
   private static FileChannel lockFile(Path lockPath) throws IOException {
     while (true) {

@@ -32,6 +32,14 @@ final class ScratchFile implements AutoCloseable {
 
   private static long memoryBytes;
   private static boolean isExpiryScheduled;
+private static boolean isShuttingDown;
+
+static {
+  try {
+    Runtime.getRuntime().addShutdownHook(new Thread(ScratchFile::stopReuse, "stagewrite-scratch-cleanup"));
+  } catch (IllegalStateException e) { isShuttingDown = true; }
+}
+
 
   private final ScratchSpace space;
   private final Path path;
@@ -114,11 +122,7 @@ final class ScratchFile implements AutoCloseable {
 
   @Override
   public void close() {
-    if (!isInMemory) {
-      deleteFile();
-      return;
-    }
-    synchronized (IDLE_FILES) {
+    synchronized (IDLE_FILES) { if (!isInMemory || isShuttingDown) { deleteFile(); return; }
       closeNanos = System.nanoTime();
       IDLE_FILES.addFirst(this);
       if (!isExpiryScheduled) {
@@ -128,7 +132,10 @@ final class ScratchFile implements AutoCloseable {
     }
   }
 
-  private static void deleteExpiredFiles() {
+  /** Files in use are left to their owners, because a worker finishes its batches during shutdown. */
+private static void stopReuse() { synchronized (IDLE_FILES) { isShuttingDown = true; IDLE_FILES.forEach(ScratchFile::deleteFile); IDLE_FILES.clear(); } }
+
+private static void deleteExpiredFiles() {
     synchronized (IDLE_FILES) {
       while (!IDLE_FILES.isEmpty()
           && System.nanoTime() - IDLE_FILES.getLast().closeNanos > IDLE_TIMEOUT.toNanos()) {
