@@ -1,38 +1,43 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.function.Function;
-import dev.stagewrite.core.storage.InterceptingObjectStore;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.store.peer.Operation;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
+import dev.stagewrite.benchmarks.protocol.SimulatedStore;
+import dev.stagewrite.benchmarks.protocol.SyntheticJob;
 import dev.stagewrite.core.commit.Committer;
-import java.time.Duration;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
-import java.nio.file.Files;
-import java.io.IOException;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSplitter;
-import java.util.stream.IntStream;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobOpener;
-import java.util.List;
-import dev.stagewrite.core.storage.LocalObjectStore;
-import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.benchmarks.protocol.SimulatedStore;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.benchmarks.protocol.SyntheticJob;
-import dev.stagewrite.core.table.Table;
+import dev.stagewrite.store.peer.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** Measures the time to pin and split an input of many files. */
-@Command(name = "input-pinning", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: bin/benchmark input-pinning --files 250000")
+@Command(
+    name = "input-pinning",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark input-pinning --files 250000")
 public final class InputPinningBenchmark implements Callable<Integer> {
   @Option(names = "--files", description = "Files in the input.")
   private int fileCount = 250_000;
@@ -40,7 +45,10 @@ public final class InputPinningBenchmark implements Callable<Integer> {
   @Option(names = "--runs", description = "Runs; the first is cold.")
   private int runCount = 4;
 
-  @Option(names = "--parquet", description = "Pins a local directory of tiny Parquet files, instead of an Iceberg table on a store with 20 ms of latency.")
+  @Option(
+      names = "--parquet",
+      description =
+          "Pins a local directory of tiny Parquet files, instead of an Iceberg table on a store with 20 ms of latency.")
   private boolean isParquet;
 
   /** Runs the benchmark. */
@@ -54,11 +62,23 @@ public final class InputPinningBenchmark implements Callable<Integer> {
       Environment environment = isParquet ? Environment.of(new LocalObjectStore()) : writeTable();
       Location location = isParquet ? writeFiles(engine) : SyntheticJob.LOCATION;
       for (int run = 0; run < runCount; run++) {
-        for (List<InputFilter> filters : List.of(List.<InputFilter>of(), List.of(new InputFilter("column_2", InputFilter.Operator.GE, List.of("0"))))) {
+        for (List<InputFilter> filters :
+            List.of(
+                List.<InputFilter>of(),
+                List.of(new InputFilter("column_2", InputFilter.Operator.GE, List.of("0"))))) {
           long startNanos = System.nanoTime();
-          PinnedInput input = new InputResolver(environment, engine).openInput("input", List.of(location)).pinInput(filters);
-          SyntheticJob.checkCount("batches", InputSplitter.splitFiles(input.files(), 0).size(), fileCount);
-          System.out.printf(Locale.ROOT, "run=%d filterCount=%d seconds=%.2f%n", run, filters.size(), (System.nanoTime() - startNanos) / 1e9);
+          PinnedInput input =
+              new InputResolver(environment, engine)
+                  .openInput("input", List.of(location))
+                  .pinInput(filters);
+          SyntheticJob.checkCount(
+              "batches", InputSplitter.splitFiles(input.files(), 0).size(), fileCount);
+          System.out.printf(
+              Locale.ROOT,
+              "run=%d filterCount=%d seconds=%.2f%n",
+              run,
+              filters.size(),
+              (System.nanoTime() - startNanos) / 1e9);
         }
       }
     }
@@ -66,23 +86,42 @@ public final class InputPinningBenchmark implements Callable<Integer> {
   }
 
   private Environment writeTable() {
-    SimulatedStore store = new SimulatedStore(true); SimulatedStore emptyStore = new SimulatedStore(false);
+    SimulatedStore store = new SimulatedStore(true);
+    SimulatedStore emptyStore = new SimulatedStore(false);
     store.setLatency(Duration.ZERO);
     Environment environment = Environment.of(store);
-    Job job = SyntheticJob.openJob(new JobOpener(Table.at(environment, SyntheticJob.LOCATION)), "job", fileCount, false);
+    Job job =
+        SyntheticJob.openJob(
+            new JobOpener(Table.at(environment, SyntheticJob.LOCATION)), "job", fileCount, false);
     Committer committer = new Committer(job);
-    environment.parallelism().withLimit(8).forEachIndex(fileCount, index -> committer.addFragment(SyntheticJob.createFragment(job, index)));
+    environment
+        .parallelism()
+        .withLimit(8)
+        .forEachIndex(
+            fileCount, index -> committer.addFragment(SyntheticJob.createFragment(job, index)));
     committer.commitJob();
-    
+
     store.setLatency(SimulatedStore.LATENCY);
     // The simulated store answers every HEAD with a file, which the table's own location is not.
-return Environment.of(new InterceptingObjectStore() {
- @Override protected <T> T intercept(Operation operation, Location location, Function<ObjectStore, T> request) {
-   return request.apply(location.equals(SyntheticJob.LOCATION) ? emptyStore : store); } }); }
+    return Environment.of(
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            return request.apply(location.equals(SyntheticJob.LOCATION) ? emptyStore : store);
+          }
+        });
+  }
 
   private Location writeFiles(Engine engine) throws IOException {
     Path template = engine.getDirectory().resolve("template.parquet");
-    engine.execute("COPY (SELECT " + IntStream.range(0, 14).mapToObj(index -> "range AS column_" + index).collect(Collectors.joining(", ")) + " FROM range(10)) TO " + Sql.quoteLiteral(template));
+    engine.execute(
+        "COPY (SELECT "
+            + IntStream.range(0, 14)
+                .mapToObj(index -> "range AS column_" + index)
+                .collect(Collectors.joining(", "))
+            + " FROM range(10)) TO "
+            + Sql.quoteLiteral(template));
     Path root = engine.getDirectory().resolve("input");
     for (int start = 0; start < fileCount; start += 1000) {
       Path directory = Files.createDirectories(root.resolve("part=" + start));

@@ -1,31 +1,39 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import dev.stagewrite.query.engine.Engine;
+import com.sun.management.OperatingSystemMXBean;
+import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.stagewrite.core.storage.LocalObjectStore;
-import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import dev.stagewrite.query.input.PinnedInput;
-import java.util.Set;
-import dev.stagewrite.cli.demo.Workload;
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-/** Measures the CPU time of fetching and scanning a local reference batch, and the overhead of a tiny one. */
-@Command(name = "input-read", mixinStandardHelpOptions = true, showDefaultValues = true, footer = "%nExample: bin/benchmark input-read --runs 9")
+/**
+ * Measures the CPU time of fetching and scanning a local reference batch, and the overhead of a
+ * tiny one.
+ */
+@Command(
+    name = "input-read",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark input-read --runs 9")
 public final class InputReadBenchmark implements Callable<Integer> {
-  private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final int FETCH_COUNT = 20;
   private static final int TINY_BATCH_COUNT = 500;
 
@@ -36,7 +44,8 @@ public final class InputReadBenchmark implements Callable<Integer> {
   private int runCount = 6;
 
   private final Environment environment = Environment.of(new LocalObjectStore());
-  private final InputFetcher fetcher = new InputFetcher(environment, Engine.getDefaultScratchRoot());
+  private final InputFetcher fetcher =
+      new InputFetcher(environment, Engine.getDefaultScratchRoot());
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -50,22 +59,33 @@ public final class InputReadBenchmark implements Callable<Integer> {
     String sql = Workload.readInvoiceQuery();
     try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
       InputResolver resolver = new InputResolver(environment, engine);
-      PinnedInput events = resolver.openInput("events", List.of(Workload.getEventsFile(root, 0))).pinInput(List.of());
-      PinnedInput rates = resolver.openInput("rates", List.of(root.resolve("rates.parquet"))).pinInput(List.of());
-      Set<String> columnNames = events.listColumnNames().stream().filter(name -> sql.contains("e." + name)).collect(Collectors.toSet());
+      PinnedInput events =
+          resolver
+              .openInput("events", List.of(Workload.getEventsFile(root, 0)))
+              .pinInput(List.of());
+      PinnedInput rates =
+          resolver.openInput("rates", List.of(root.resolve("rates.parquet"))).pinInput(List.of());
+      Set<String> columnNames =
+          events.listColumnNames().stream()
+              .filter(name -> sql.contains("e." + name))
+              .collect(Collectors.toSet());
       for (int run = 0; run < runCount; run++) {
         timeStep("fetch", FETCH_COUNT, () -> fetcher.fetchInput(events, columnNames).close());
-        try (FetchedInput fetchedEvents = fetcher.fetchInput(events, columnNames); FetchedInput fetchedRates = fetcher.fetchInput(rates, rates.listColumnNames())) {
+        try (FetchedInput fetchedEvents = fetcher.fetchInput(events, columnNames);
+            FetchedInput fetchedRates = fetcher.fetchInput(rates, rates.listColumnNames())) {
           fetchedEvents.attachView(engine);
           fetchedRates.attachView(engine);
           timeStep("query", 1, () -> engine.execute("EXPLAIN ANALYZE " + sql));
         }
-        timeStep("tinyBatch", TINY_BATCH_COUNT, () -> {
-          try (FetchedInput fetched = fetcher.fetchInput(rates, rates.listColumnNames())) {
-            fetched.attachView(engine);
-            engine.query("FROM rates", row -> true);
-          }
-        });
+        timeStep(
+            "tinyBatch",
+            TINY_BATCH_COUNT,
+            () -> {
+              try (FetchedInput fetched = fetcher.fetchInput(rates, rates.listColumnNames())) {
+                fetched.attachView(engine);
+                engine.query("FROM rates", row -> true);
+              }
+            });
         System.out.println();
       }
     }
@@ -76,6 +96,11 @@ public final class InputReadBenchmark implements Callable<Integer> {
     long startCpuNanos = SYSTEM.getProcessCpuTime();
     long startNanos = System.nanoTime();
     IntStream.range(0, repeatCount).forEach(index -> step.run());
-    System.out.printf(Locale.ROOT, "%s: %.2f ms CPU, %.2f ms wall; ", name, (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e6 / repeatCount, (System.nanoTime() - startNanos) / 1e6 / repeatCount);
+    System.out.printf(
+        Locale.ROOT,
+        "%s: %.2f ms CPU, %.2f ms wall; ",
+        name,
+        (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e6 / repeatCount,
+        (System.nanoTime() - startNanos) / 1e6 / repeatCount);
   }
 }

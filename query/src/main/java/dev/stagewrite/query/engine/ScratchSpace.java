@@ -35,8 +35,6 @@ public final class ScratchSpace implements AutoCloseable {
   private static final Path MEMORY_ROOT = Path.of("/dev/shm");
   private static final Map<Path, ScratchSpace> OPEN_SPACES = new HashMap<>();
 
-  
-
   private final Path directory;
   private final FileChannel lockChannel;
   private int referenceCount;
@@ -118,8 +116,6 @@ public final class ScratchSpace implements AutoCloseable {
       LOGGER.debug("Cannot delete scratch directory {}; the next process will", directory, e);
     }
   }
-
-  
 
   private static FileChannel lockFile(Path lockPath) throws IOException {
     while (true) {

@@ -19,8 +19,7 @@ import org.apache.parquet.format.SchemaElement;
 
 /** Local copies of an input's files. Several engines may read them at once, until it is closed. */
 public final class FetchedInput implements AutoCloseable {
-  private static final String UNFETCHED_MESSAGE =
-      "Internal error: the query read a column that was not fetched";
+  private static final String UNFETCHED_MESSAGE = "The query read a column that was not fetched";
 
   private final InputFetcher fetcher;
   private final PinnedInput input;
@@ -46,7 +45,10 @@ public final class FetchedInput implements AutoCloseable {
         .add(file.getPath());
   }
 
-  /** Returns a SELECT of all columns of the input. Reading one that was not fetched is an error. */
+  /**
+   * Returns a SELECT of all columns of the input. Reading one that was not fetched is an error,
+   * which only {@code TRY(...)} can hide.
+   */
   public String getSelectSql() {
     if (isClosed) {
       throw new IllegalStateException("Input '" + input.name() + "' is closed");
@@ -60,13 +62,20 @@ public final class FetchedInput implements AutoCloseable {
                 column ->
                     columnNames.contains(column.name())
                         ? Sql.quoteIdentifier(column.name())
-                        : "error("
-                            + Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name())
-                            + ")::"
-                            + column.type())
+                        : formatPlaceholder(column))
             + " FROM ("
             + formatScans()
             + ")";
+  }
+
+  /**
+   * A cast that fails when it is evaluated. Unlike {@code error()} it is not volatile, so DuckDB
+   * still pushes filters down.
+   */
+  private static String formatPlaceholder(Column column) {
+    return Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name())
+        + "::INTEGER::VARCHAR::"
+        + column.type();
   }
 
   private String formatSelect(Function<Column, String> formatValue) {
@@ -98,7 +107,8 @@ public final class FetchedInput implements AutoCloseable {
 
   /** Returns whether a query failed because it read a column that was not fetched. */
   public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
-    return String.valueOf(failure.getMessage()).contains(UNFETCHED_MESSAGE);
+    return String.valueOf(failure.getMessage())
+        .contains("Could not convert string '" + UNFETCHED_MESSAGE);
   }
 
   /**

@@ -59,11 +59,6 @@ public final class InputResolver {
     return Map.copyOf(attachments);
   }
 
-  /** Pins one input without pruning. */
-  public PinnedInput pinInput(String name, List<Location> locations) {
-    return openInput(name, locations).pinInput(List.of());
-  }
-
   /**
    * Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV.
    */

@@ -32,14 +32,16 @@ final class ScratchFile implements AutoCloseable {
 
   private static long memoryBytes;
   private static boolean isExpiryScheduled;
-private static boolean isShuttingDown;
+  private static boolean isShuttingDown;
 
-static {
-  try {
-    Runtime.getRuntime().addShutdownHook(new Thread(ScratchFile::stopReuse, "stagewrite-scratch-cleanup"));
-  } catch (IllegalStateException e) { isShuttingDown = true; }
-}
-
+  static {
+    try {
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(ScratchFile::stopReuse, "stagewrite-scratch-cleanup"));
+    } catch (IllegalStateException e) {
+      isShuttingDown = true;
+    }
+  }
 
   private final ScratchSpace space;
   private final Path path;
@@ -122,7 +124,11 @@ static {
 
   @Override
   public void close() {
-    synchronized (IDLE_FILES) { if (!isInMemory || isShuttingDown) { deleteFile(); return; }
+    synchronized (IDLE_FILES) {
+      if (!isInMemory || isShuttingDown) {
+        deleteFile();
+        return;
+      }
       closeNanos = System.nanoTime();
       IDLE_FILES.addFirst(this);
       if (!isExpiryScheduled) {
@@ -132,10 +138,18 @@ static {
     }
   }
 
-  /** Files in use are left to their owners, because a worker finishes its batches during shutdown. */
-private static void stopReuse() { synchronized (IDLE_FILES) { isShuttingDown = true; IDLE_FILES.forEach(ScratchFile::deleteFile); IDLE_FILES.clear(); } }
+  /**
+   * Files in use are left to their owners, because a worker finishes its batches during shutdown.
+   */
+  private static void stopReuse() {
+    synchronized (IDLE_FILES) {
+      isShuttingDown = true;
+      IDLE_FILES.forEach(ScratchFile::deleteFile);
+      IDLE_FILES.clear();
+    }
+  }
 
-private static void deleteExpiredFiles() {
+  private static void deleteExpiredFiles() {
     synchronized (IDLE_FILES) {
       while (!IDLE_FILES.isEmpty()
           && System.nanoTime() - IDLE_FILES.getLast().closeNanos > IDLE_TIMEOUT.toNanos()) {

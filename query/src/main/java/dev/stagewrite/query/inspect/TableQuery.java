@@ -16,6 +16,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public final class TableQuery {
   public static final int DEFAULT_ROW_LIMIT = 10_000;
 
   private static final String TABLE_NAME = "t";
+
+  private static final Pattern TRY_PATTERN = Pattern.compile("\\btry\\b");
 
   private final Environment environment;
 
@@ -75,11 +78,15 @@ public final class TableQuery {
       Engine engine, Location table, PinnedInput input, String sql, int rowLimit) {
     // Invalid SQL fails here, before anything is fetched.
     queryColumns(engine, table, input.withFiles(List.of()), Set.of(), sql, 0);
-    // A guess is safe, because reading a column that was not fetched is an error.
+    // A guess is safe, because reading a column that was not fetched is an error, except inside
+    // TRY.
     String foldedSql = sql.toLowerCase(Locale.ROOT);
     Set<String> namedColumns =
         input.listColumnNames().stream()
-            .filter(name -> foldedSql.contains(name.toLowerCase(Locale.ROOT)))
+            .filter(
+                name ->
+                    TRY_PATTERN.matcher(foldedSql).find()
+                        || foldedSql.contains(name.toLowerCase(Locale.ROOT)))
             .collect(Collectors.toSet());
     try {
       return queryColumns(engine, table, input, namedColumns, sql, rowLimit);

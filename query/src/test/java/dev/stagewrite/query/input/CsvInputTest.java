@@ -76,6 +76,9 @@ class CsvInputTest extends InputTestBase {
     assertInvalid(() -> openCsv("a,b,c\n1,2,3\n4,5\n6,7,8\n"), "rates.csv", "[4, 5]");
     assertInvalid(() -> openCsv("a,b\n1,2,3\n4,5,6\n"), "[1, 2, 3]");
     assertInvalid(() -> openCsv("a,b\n1,2\na,b\n"), "repeats");
+    assertInvalid(() -> openCsv("name,fee\na,1.50\nb,2\nTotal,3.50\n"), "total of column 'fee'");
+    assertThat(fixture.readRows(openCsv("name,fee\nShell,1\nTotal,2\n").pinInput(List.of())))
+        .hasSize(2);
     assertInvalid(() -> openCsv("a,A\n1,2\n"), "twice");
     assertInvalid(() -> openCsv("x,1.5\ny,2.5\n"), "header");
     assertInvalid(() -> openCsv("a,b\n1,\"open\n2,x\n"), "rates.csv");

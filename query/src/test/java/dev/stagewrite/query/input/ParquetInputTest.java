@@ -204,10 +204,18 @@ class ParquetInputTest extends InputTestBase {
 
   @Test
   void failsOnColumnThatWasNotFetched() throws IOException {
-    fixture.writeParquet("in.parquet", "SELECT 1 AS id, 2 AS other");
+    fixture.writeParquet(
+        "in.parquet", "SELECT 1 AS id, 2 AS other, {'a': 1} AS nested, [1] AS list");
     PinnedInput input = fixture.openInput("in.parquet").pinInput(List.of());
     for (String sql :
-        List.of("FROM t", "SELECT id FROM t WHERE other IS NULL", "SELECT count(other) FROM t")) {
+        List.of(
+            "FROM t",
+            "SELECT id FROM t WHERE other IS NULL",
+            "SELECT count(other) FROM t",
+            "SELECT id FROM t WHERE nested.a = 1",
+            "SELECT count(*) FROM t WHERE nested IS NOT NULL",
+            "SELECT unnest(list) FROM t",
+            "SELECT count(*) FROM (SELECT DISTINCT * FROM t)")) {
       assertThatThrownBy(() -> fixture.readRows(input, Set.of("id"), sql))
           .matches(failure -> FetchedInput.isUnfetchedColumnFailure((StagewriteException) failure));
     }

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class InspectionTest {
   private static final String SQL =
-      "SELECT id, (id * 0.5)::DECIMAL(9,2) AS total, [id]::UTINYINT[] AS ids, {'at': make_timestamp(id)::TIMESTAMPTZ} AS stamp, id::HUGEINT AS wide FROM events";
+      "SELECT id, (id * 0.5)::DECIMAL(9,2) AS total, [id]::UTINYINT[] AS ids, {'at': make_timestamp(id)::TIMESTAMPTZ, 'now': now()} AS stamp, id::HUGEINT AS wide FROM events";
   private final Environment environment = Environment.of(new LocalObjectStore());
   private final TableVerifier verifier = new TableVerifier(environment);
   private final TableQuery query = new TableQuery(environment);
@@ -150,6 +150,12 @@ class InspectionTest {
     QueryResult result = query.runQuery(table, 1L, "FROM t ORDER BY id DESC -- all columns", 1);
     assertThat(result.rows()).containsExactly(Map.of("id", 29L, "total", "14.50"));
     assertThat(result.isTruncated()).isTrue();
+    assertThat(
+            query
+                .runQuery(
+                    table, 1L, "SELECT count(*) AS n FROM t WHERE TRY(COLUMNS(*)) IS NOT NULL")
+                .rows())
+        .containsExactly(Map.of("n", 30L));
     assertThat(query.runQuery(table, null, "FROM t").rows()).containsExactly(Map.of("other", "x"));
     for (String sql :
         List.of(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
@@ -220,13 +221,62 @@ public final class CsvParser implements AutoCloseable {
 
   /** Returns a SELECT of all rows in which each column has the type that all of its values have. */
   public String formatTypedSelect(String inputName) {
-    return columnNames.stream()
-        .map(
-            name ->
-                new CsvColumn(engine, TEXT_TABLE, inputName, name).formatValue(hasCommaDelimiter)
-                    + " AS "
-                    + Sql.quoteIdentifier(name))
-        .collect(Collectors.joining(", ", "SELECT ", " FROM " + TEXT_TABLE));
+    String sql =
+        columnNames.stream()
+            .map(
+                name ->
+                    new CsvColumn(engine, TEXT_TABLE, inputName, name)
+                            .formatValue(hasCommaDelimiter)
+                        + " AS "
+                        + Sql.quoteIdentifier(name))
+            .collect(Collectors.joining(", ", "SELECT ", " FROM " + TEXT_TABLE));
+    refuseTotalRow(inputName, sql);
+    return sql;
+  }
+
+  /**
+   * A spreadsheet's total row would double every sum. Its label alone proves nothing, because
+   * "Total" can be a name.
+   */
+  private void refuseTotalRow(String inputName, String sql) {
+    String isLastRow = " WHERE rowid = (SELECT max(rowid) FROM " + TEXT_TABLE + ")";
+    if (engine
+        .query(
+            "FROM "
+                + TEXT_TABLE
+                + isLastRow
+                + " AND regexp_full_match("
+                + Sql.quoteIdentifier(columnNames.get(0))
+                + ", '(?i)(grand )?(totals?|sum):?')",
+            row -> true)
+        .isEmpty()) {
+      return;
+    }
+    for (Column column : engine.describeQuery(sql)) {
+      String name = Sql.quoteIdentifier(column.name());
+      if (column.type().matches("BIGINT|DECIMAL.*")
+          && !engine
+              .query(
+                  "FROM ("
+                      + sql
+                      + isLastRow
+                      + ") WHERE "
+                      + name
+                      + " <> 0 AND "
+                      + name
+                      + " = (SELECT sum("
+                      + name
+                      + ") FROM ("
+                      + sql
+                      + ")) - "
+                      + name,
+                  row -> true)
+              .isEmpty()) {
+        throw StagewriteException.ofInvalidInput(
+            "The last row of CSV input '%s' is the total of column '%s', and would be counted as data; remove it",
+            inputName, column.name());
+      }
+    }
   }
 
   @Override
