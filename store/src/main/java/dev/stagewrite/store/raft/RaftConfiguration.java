@@ -14,9 +14,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis properties of a replica. */
 final class RaftConfiguration {
-  // A follower notices a dead leader after one to two timeouts.
-  private static final long MINIMUM_ELECTION_TIMEOUT_MILLIS = 500;
-  private static final long MAXIMUM_ELECTION_TIMEOUT_MILLIS = 750;
+  // Heartbeats are sent every half of the minimum. FailoverTrigger usually acts first.
+  private static final long MINIMUM_ELECTION_TIMEOUT_MILLIS = 700;
+  private static final long MAXIMUM_ELECTION_TIMEOUT_MILLIS = 1100;
 
   private RaftConfiguration() {}
 

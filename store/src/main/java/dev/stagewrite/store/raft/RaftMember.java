@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
@@ -263,7 +264,17 @@ public final class RaftMember implements AutoCloseable {
         last.getTerm(),
         last.getIndex(),
         gate.isFenced(),
-        division.getInfo().getLeaderId() != null);
+        division.getInfo().getLeaderId() != null,
+        getLeaderSilenceMillis());
+  }
+
+  private long getLeaderSilenceMillis() {
+    DivisionInfo info = division.getInfo();
+    if (!info.isFollower() || info.getLeaderId() == null) {
+      return 0;
+    }
+    FollowerInfoProto follower = info.getRoleInfoProto().getFollowerInfo();
+    return follower.getOutstandingOp() > 0 ? 0 : follower.getLeaderInfo().getLastRpcElapsedTimeMs();
   }
 
   GroupHealth getHealth() {

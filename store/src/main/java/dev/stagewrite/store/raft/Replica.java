@@ -141,9 +141,11 @@ public final class Replica implements AutoCloseable {
   }
 
   private void superviseMember(RaftMember current) throws IOException {
+    FailoverTrigger failover = new FailoverTrigger(environment, groupIndex);
     int slowPollCount = 0;
     while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
       current.checkStorage();
+      failover.checkLeader(current);
       current.compactLog(environment.settings().snapshotIntervalBytes());
       // Ratis commits only what the leader's own disk has, so a slow leader stalls its group.
       slowPollCount = Math.max(0, slowPollCount + (current.isSlowestLeader() ? 1 : -1));

@@ -7,9 +7,16 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param fenced whether the replica takes part in Raft; see {@link RecoveryGate}
  * @param leaderKnown whether it is or follows a leader
+ * @param leaderSilenceMillis how long it has waited for a message of its leader; 0 unless it
+ *     follows one
  */
 record ReplicaStatus(
-    long term, long lastEntryTerm, long lastEntryIndex, boolean fenced, boolean leaderKnown) {
+    long term,
+    long lastEntryTerm,
+    long lastEntryIndex,
+    boolean fenced,
+    boolean leaderKnown,
+    long leaderSilenceMillis) {
   TermIndex toLastEntry() {
     return TermIndex.valueOf(lastEntryTerm, lastEntryIndex);
   }
