@@ -20,7 +20,9 @@ def check_boto3(endpoint: str, ca_file: str, bucket: str) -> None:
     client = boto3.client("s3", endpoint_url=endpoint, verify=ca_file)
     client.create_bucket(Bucket=bucket)
     key = "directory/a b+\u00e9"
-    etag = client.put_object(Bucket=bucket, Key=key, Body=b"first", IfNoneMatch="*")["ETag"]
+    etag = client.put_object(Bucket=bucket, Key=key, Body=b"first", IfNoneMatch="*")[
+        "ETag"
+    ]
     client.put_object(Bucket=bucket, Key=key, Body=b"second", IfMatch=etag)
     try:
         client.put_object(Bucket=bucket, Key=key, Body=b"third", IfMatch=etag)
@@ -38,7 +40,9 @@ def check_boto3(endpoint: str, ca_file: str, bucket: str) -> None:
         paginator = client.get_paginator(operation)
         pages = paginator.paginate(Bucket=bucket, PaginationConfig={"PageSize": 1})
         assert list(pages.search("Contents[].Key")) == [key, "multipart"]
-    client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key}, {"Key": "multipart"}]})
+    client.delete_objects(
+        Bucket=bucket, Delete={"Objects": [{"Key": key}, {"Key": "multipart"}]}
+    )
     assert client.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
@@ -46,11 +50,21 @@ def check_dataframe_libraries(endpoint: str) -> None:
     """Each library reads the Parquet file that the other wrote."""
     table = pyarrow.table({"id": range(1_000_000)})
     filesystem = pyarrow.fs.S3FileSystem(endpoint_override=endpoint, region="us-east-1")
-    options = {"aws_endpoint_url": endpoint, "aws_allow_http": "true", "aws_region": "us-east-1"}
-    pyarrow.parquet.write_table(table, "warehouse/arrow/0.parquet", filesystem=filesystem)
-    frame = polars.read_parquet("s3://warehouse/arrow/*.parquet", storage_options=options)
+    options = {
+        "aws_endpoint_url": endpoint,
+        "aws_allow_http": "true",
+        "aws_region": "us-east-1",
+    }
+    pyarrow.parquet.write_table(
+        table, "warehouse/arrow/0.parquet", filesystem=filesystem
+    )
+    frame = polars.read_parquet(
+        "s3://warehouse/arrow/*.parquet", storage_options=options
+    )
     frame.write_parquet("s3://warehouse/polars/0.parquet", storage_options=options)
-    assert pyarrow.parquet.read_table("warehouse/polars", filesystem=filesystem).equals(table)
+    assert pyarrow.parquet.read_table("warehouse/polars", filesystem=filesystem).equals(
+        table
+    )
 
 
 def main() -> None:

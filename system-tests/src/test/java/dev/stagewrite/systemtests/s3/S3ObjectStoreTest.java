@@ -5,6 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.ConditionCheckingObjectStore;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -13,6 +20,9 @@ import dev.stagewrite.core.storage.ObjectStoreContract;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.S3ObjectStore;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.systemtests.s3.InProcessStore.Port;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -71,6 +81,46 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   private void connectTo(Map<String, String> variables, URI... endpoints) {
     store = new S3ObjectStore(InProcessStore.createSettings(variables, endpoints));
+  }
+
+  /** Generates the certificate, and opens a port that presents it. */
+  private static URI openTlsPort(Path certificate) throws Exception {
+    Path key = Path.of(certificate + ".key");
+    TestCertificate.writeFiles(certificate, key);
+    return server
+        .openPort(
+            Map.of(
+                "STAGEWRITE_TLS_CERTIFICATE",
+                certificate.toString(),
+                "STAGEWRITE_TLS_KEY",
+                key.toString()))
+        .endpoint();
+  }
+
+  @Test
+  void publishesEachAppendOnceDespiteLostResponsesAndFailedListings() throws Exception {
+    port.setFaults(
+        "{\"seed\":3,\"lostResponseRate\":0.5,\"conflictRate\":0.1,\"listingFailureRate\":1}");
+    Table table = Table.at(Environment.of(new ConditionCheckingObjectStore(store)), root);
+    for (int version = 1; version <= 4; version++) {
+      Job job =
+          new JobOpener(table, TestTable.RANGE_SIZE, Duration.ofDays(1))
+              .openJob(
+                  "job-" + version,
+                  Map.of(),
+                  head ->
+                      JobDefinition.of(
+                          WriteMode.APPEND,
+                          SchemaAssigner.assignDefinition(
+                              TestTable.SCHEMA, List.of(), WriteMode.APPEND, head),
+                          3))
+              .job();
+      IntStream.range(0, 3).forEach(index -> TestTable.stageBatch(job, index, "row"));
+      assertThat(new Committer(job).commitJob().version()).isEqualTo(version);
+    }
+    assertThat(table.loadHead().metadata().snapshots())
+        .extracting(snapshot -> snapshot.summary().get("total-records"))
+        .containsExactly("3", "6", "9", "12");
   }
 
   @Test
@@ -254,18 +304,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void trustsOnlyConfiguredCertificateAuthority() throws Exception {
-    Path certificate = directory.resolve("certificate.pem");
-    Path key = directory.resolve("key.pem");
-    TestCertificate.writeFiles(certificate, key);
-    URI endpoint =
-        server
-            .openPort(
-                Map.of(
-                    "STAGEWRITE_TLS_CERTIFICATE",
-                    certificate.toString(),
-                    "STAGEWRITE_TLS_KEY",
-                    key.toString()))
-            .endpoint();
+    Path certificate = directory.resolve(root.getName() + ".pem");
+    URI endpoint = openTlsPort(certificate);
     connectTo(Map.of(), endpoint);
     assertFailure(ErrorCode.FAILURE, "STAGEWRITE_TLS_CA", () -> getText("key"));
     Map<String, String> trust = Map.of("STAGEWRITE_TLS_CA", certificate.toString());
@@ -279,18 +319,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void servesPythonClients() throws Exception {
-    Path certificate = directory.resolve("python-certificate.pem");
-    Path key = directory.resolve("python-key.pem");
-    TestCertificate.writeFiles(certificate, key);
-    URI tlsEndpoint =
-        server
-            .openPort(
-                Map.of(
-                    "STAGEWRITE_TLS_CERTIFICATE",
-                    certificate.toString(),
-                    "STAGEWRITE_TLS_KEY",
-                    key.toString()))
-            .endpoint();
+    Path certificate = directory.resolve(root.getName() + ".pem");
+    URI tlsEndpoint = openTlsPort(certificate);
     Path script =
         Path.of(
             System.getProperty("stagewrite.project-directory"),
