@@ -46,7 +46,9 @@ final class PollingReader implements AutoCloseable {
   }
 
   private void pollUntilStopped() {
-    while (!isStopping) {
+    // The last poll starts after the request to stop, so it sees the last version.
+    for (boolean isLastPoll = false; !isLastPoll; ) {
+      isLastPoll = isStopping;
       if (table.findHead().isPresent()) {
         answers.add(readAnswer(null));
       }

@@ -37,8 +37,19 @@ public final class Workload {
    */
   public static void generateInputs(
       Environment environment, Location root, int fileCount, int rowsPerFile) {
-    generateFile(
-        environment, root.resolve("rates.parquet"), "SELECT 1", readSql("generate_rates.sql"));
+    generateInputs(environment, root, 0, fileCount, rowsPerFile);
+  }
+
+  /**
+   * Writes {@code fileCount} events files from {@code firstIndex}, and the rates with file 0, so
+   * that several machines can share the work.
+   */
+  public static void generateInputs(
+      Environment environment, Location root, int firstIndex, int fileCount, int rowsPerFile) {
+    if (firstIndex == 0) {
+      generateFile(
+          environment, root.resolve("rates.parquet"), "SELECT 1", readSql("generate_rates.sql"));
+    }
     environment
         .parallelism()
         .withLimit(Runtime.getRuntime().availableProcessors())
@@ -47,11 +58,11 @@ public final class Workload {
             index ->
                 generateFile(
                     environment,
-                    getEventsFile(root, index),
+                    getEventsFile(root, firstIndex + index),
                     "SET VARIABLE seed = "
                         + SEED
                         + "; SET VARIABLE file_index = "
-                        + index
+                        + (firstIndex + index)
                         + "; SET VARIABLE row_count = "
                         + rowsPerFile,
                     readSql("generate_events.sql")));

@@ -1,0 +1,180 @@
+package dev.stagewrite.benchmarks;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cli.common.Units;
+import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.cli.job.ProgressBar;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.TableVerifier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs the invoice query on the deployed cluster that the environment variables name, with replays,
+ * zombies, polling readers and a cleanup loop, and compares the result with a single-machine run.
+ */
+@Command(name = "deployed-cluster", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class DeployedClusterBenchmark implements Runnable {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private final Environment environment = Environment.fromVariables(System.getenv());
+  private final Set<String> readerAnswers = ConcurrentHashMap.newKeySet();
+  private final LongAdder pollCount = new LongAdder();
+  private final LongAdder cleanupCount = new LongAdder();
+  private volatile boolean isStopping;
+
+  @Option(names = "--input", description = "The prefix that generate-input wrote.")
+  private String input = "s3://warehouse/input";
+
+  @Option(names = "--table", description = "The table to overwrite.")
+  private String tableLocation = "s3://warehouse/invoice_lines";
+
+  @Option(names = "--files", description = "Reads only this many files; 0 lists the whole prefix.")
+  private int fileCount;
+
+  @Option(names = "--batch-size", description = "As in 'run' (default: automatic).")
+  private @Nullable String batchSize;
+
+  @Option(names = "--zombies", description = "Attempts that write after the commit.")
+  private int zombieCount;
+
+  @Option(names = "--readers", description = "Readers that poll every 2 s.")
+  private int readerCount = 20;
+
+  @Option(names = "--runs", description = "Jobs to run, one after another.")
+  private int runCount = 1;
+
+  /** Runs the benchmark. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new DeployedClusterBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public void run() {
+    Table table = Table.at(environment, Location.parse(tableLocation));
+    Set<String> wholeAnswers = new HashSet<>(Set.of(readAnswer(table)));
+    List<CompletableFuture<Void>> loops = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      loops.add(startLoop(() -> readerAnswers.add(readAnswer(table)), pollCount));
+    }
+    loops.add(startLoop(() -> new GarbageCollector(table).collectTable(false), cleanupCount));
+    for (int runIndex = 0; runIndex < runCount; runIndex++) {
+      CommitResult result = timeJob(table);
+      wholeAnswers.add(formatAnswer(result.version(), result.rowCount(), result.fileCount()));
+    }
+    environment.sleeper().sleep(POLL_INTERVAL);
+    isStopping = true;
+    loops.forEach(CompletableFuture::join);
+    if (!wholeAnswers.containsAll(readerAnswers)) {
+      throw new IllegalStateException(
+          "Readers saw " + readerAnswers + "; the whole versions are " + wholeAnswers);
+    }
+    System.out.printf(
+        "%d polls without an error saw only whole versions %s; %d concurrent gc runs%n",
+        pollCount.sum(), readerAnswers, cleanupCount.sum());
+    System.out.println(
+        new TableVerifier(environment).verifyTable(table.getLocation(), null, true).requireValid());
+  }
+
+  private CommitResult timeJob(Table table) {
+    Location root = Location.parse(input);
+    Map<String, List<Location>> inputs = new HashMap<>(Workload.getInputs(root));
+    if (fileCount > 0) {
+      inputs.put(
+          "events",
+          IntStream.range(0, fileCount)
+              .mapToObj(index -> Workload.getEventsFile(root, index))
+              .toList());
+    }
+    QueryRequest query =
+        QueryRequest.of(
+                JobOpener.generateJobId(), table.getLocation(), Workload.readInvoiceQuery(), inputs)
+            .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
+    long startNanos = System.nanoTime();
+    AtomicLong plannedAtNanos = new AtomicLong();
+    JobProgress progress;
+    try (ProgressBar bar = ProgressBar.onStandardError()) {
+      progress =
+          CoordinatorClient.fromVariables(System.getenv())
+              .orElseThrow()
+              .runJob(
+                  new JobSubmission(query, 0.04, zombieCount),
+                  bar.andThen(
+                      update -> {
+                        if (update.batchCount() > 0) {
+                          plannedAtNanos.compareAndSet(0, System.nanoTime());
+                        }
+                      }));
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "wall=%.1f s, of which planning=%.1f s, commit=%.0f ms, batches=%d, replays=%d, rows=%d, output=%d MB%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        (plannedAtNanos.get() - startNanos) / 1e9,
+        progress.commitLatencyMillis(),
+        progress.batchCount(),
+        progress.replayCount(),
+        progress.rowCount(),
+        progress.sizeBytes() / 1_000_000);
+    return requireNonNull(progress.result());
+  }
+
+  private CompletableFuture<Void> startLoop(Runnable step, LongAdder stepCount) {
+    return CompletableFuture.runAsync(
+        () -> {
+          while (!isStopping) {
+            step.run();
+            stepCount.increment();
+            environment.sleeper().sleep(POLL_INTERVAL);
+          }
+        },
+        environment.parallelism().executor());
+  }
+
+  /** Reads the pointer, the metadata and the manifest list, and adds up the manifests. */
+  private static String readAnswer(Table table) {
+    return table
+        .findHead()
+        .map(
+            head -> {
+              List<ManifestDescriptor> manifests =
+                  SnapshotFiles.readManifestList(
+                      table.getStore(), head.metadata().currentSnapshot());
+              return formatAnswer(
+                  head.getCurrentVersion(),
+                  manifests.stream().mapToLong(ManifestDescriptor::addedRowCount).sum(),
+                  manifests.stream().mapToLong(ManifestDescriptor::addedFileCount).sum());
+            })
+        .orElse("no table");
+  }
+
+  private static String formatAnswer(long version, long rowCount, long dataFileCount) {
+    return "version " + version + ": " + rowCount + " rows in " + dataFileCount + " files";
+  }
+}
