@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Follows the column references of bound expressions. */
 final class ExpressionWalker {
@@ -93,7 +92,11 @@ final class ExpressionWalker {
       }
       case "BOUND_COLUMN_REF", "SUBQUERY" ->
           throw new UnknownPlanException("an unresolved reference");
-      default -> streamChildren(node).forEach(child -> collectSources(child, input, sources));
+      default -> {
+        for (JsonNode child : listChildren(node)) {
+          collectSources(child, input, sources);
+        }
+      }
     }
   }
 
@@ -119,15 +122,19 @@ final class ExpressionWalker {
       throw new UnknownPlanException(
           "an unknown use of column '" + tree.path("alias").asText() + "'");
     }
-    streamChildren(tree).forEach(this::checkAllReferencesVisited);
+    for (JsonNode child : listChildren(tree)) {
+      checkAllReferencesVisited(child);
+    }
   }
 
   /**
    * Skips a lambda's body, whose references are to its parameters. Its captures are arguments of
    * the call.
    */
-  private static Stream<JsonNode> streamChildren(JsonNode node) {
+  private static List<JsonNode> listChildren(JsonNode node) {
     JsonNode lambdaBody = node.get("lambda_expr");
-    return node.valueStream().filter(child -> child.isContainerNode() && !child.equals(lambdaBody));
+    return node.valueStream()
+        .filter(child -> child.isContainerNode() && !child.equals(lambdaBody))
+        .toList();
   }
 }

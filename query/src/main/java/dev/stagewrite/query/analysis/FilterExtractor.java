@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Turns a comparison of an input column with constants into a filter of that column's scan. */
@@ -106,11 +107,15 @@ final class FilterExtractor {
   }
 
   private static Optional<String> renderExpressions(List<JsonNode> expressions) {
-    List<String> texts =
-        expressions.stream().flatMap(expression -> renderExpression(expression).stream()).toList();
-    return texts.size() == expressions.size()
-        ? Optional.of(String.join(", ", texts))
-        : Optional.empty();
+    StringJoiner texts = new StringJoiner(", ");
+    for (JsonNode expression : expressions) {
+      Optional<String> text = renderExpression(expression);
+      if (text.isEmpty()) {
+        return text;
+      }
+      texts.add(text.get());
+    }
+    return Optional.of(texts.toString());
   }
 
   /** Returns the SQL of a constant expression. */

@@ -1,9 +1,11 @@
 package dev.stagewrite.query.analysis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.core.Json;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
@@ -14,6 +16,17 @@ import java.util.List;
 
 /** Reads the JSON forms of DuckDB's syntax trees and bound plans. */
 final class PlanJson {
+  /** Allows for about 1,000 nested expressions, DuckDB's own limit. */
+  private static final int MAXIMUM_NESTING_DEPTH = 3000;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxNestingDepth(MAXIMUM_NESTING_DEPTH).build())
+              .build());
+
   private PlanJson() {}
 
   /**
@@ -24,8 +37,12 @@ final class PlanJson {
     String call =
         "SELECT %s(%s, skip_null := true, skip_empty := true%s)::VARCHAR"
             .formatted(function, Sql.quoteLiteral(sql), options);
-    return Json.decodeValue(
-        engine.query(call, row -> row.getString(1)).get(0).getBytes(UTF_8), JsonNode.class);
+    try {
+      return MAPPER.readTree(engine.query(call, row -> row.getString(1)).get(0));
+    } catch (JsonProcessingException e) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL is too complex to analyze: %s", e.getOriginalMessage());
+    }
   }
 
   /** Returns {@code result}, or throws the error that it describes. */

@@ -34,8 +34,9 @@ import java.util.stream.IntStream;
 public final class MapOutput implements AutoCloseable {
   // These encodings are a third of the plain size and take no longer to write; see
   // journal/exchange.md.
+  // A row group is buffered whole and cannot spill, so its size is limited in bytes.
   private static final String COPY_OPTIONS =
-      "FORMAT parquet, PARTITION_BY bucket, PARQUET_VERSION v2, COMPRESSION lz4, DICTIONARY_SIZE_LIMIT 512, WRITE_BLOOM_FILTER false, RETURN_STATS";
+      "FORMAT parquet, PARTITION_BY bucket, PARQUET_VERSION v2, COMPRESSION lz4, DICTIONARY_SIZE_LIMIT 512, ROW_GROUP_SIZE_BYTES '8MB', WRITE_BLOOM_FILTER false, RETURN_STATS";
   private static final Pattern SEGMENT_PATH_PATTERN =
       Pattern.compile("bucket=(\\d+)[/\\\\]data_(\\d+)\\.parquet$");
   private final Path path;

@@ -78,6 +78,14 @@ class ClassifierTest {
         "SELECT v, (SELECT sum(w) FROM r WHERE r.k = e.k) FROM e WHERE NOT EXISTS (FROM r WHERE w = v)",
         "SELECT v, w FROM e, LATERAL (SELECT w FROM r WHERE r.k = e.k ORDER BY w LIMIT 1)",
         "SELECT unnest(l) FROM e",
+        "SELECT v FROM e WHERE x < 'inf'::DOUBLE AND x > DOUBLE '-inf' AND x <> DOUBLE 'nan' AND x < 1e999 AND day < DATE 'infinity' AND t > TIMESTAMPTZ '-infinity'",
+        "SELECT BLOB '\\xFF', 170141183460469231731687303715884105727, E'\\n', s::ENUM('a', 'b'), {'type': 'BOUND_REF'} FROM e WHERE d = 'none' AND k = NULL",
+        "SELECT list_reduce(l, lambda a, b: a + b + v, 0), [y + k FOR y IN l IF y > v], TRY(s::INTEGER), COLUMNS('^[kv]$') + 1 FROM e",
+        "SELECT v, key FROM e, json_each(s)",
+        "SELECT v FROM e UNION ALL BY NAME SELECT k FROM e",
+        "SELECT v FROM e WHERE (k, v) IN (SELECT k, w FROM r) OR v > ALL (SELECT w FROM r) OR v = ANY (l)",
+        "SELECT v, (WITH c AS (FROM r WHERE r.k = e.k) SELECT max(w) FROM c) FROM e",
+        "SELECT v, ARRAY(SELECT w FROM r WHERE r.k = e.k ORDER BY w) FROM e LEFT JOIN LATERAL unnest(l) t(u) ON true",
         "SELECT v, u, o FROM e, unnest(l) WITH ORDINALITY t(u, o)",
         "SELECT v, n FROM e, range(v) t(n), (VALUES (1), (2)) c(m)",
         "SELECT uuid(), now(), current_date, age(t) FROM e",
@@ -257,6 +265,18 @@ class ClassifierTest {
         .isInstanceOfSatisfying(
             StagewriteException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_INPUT));
+  }
+
+  @Test
+  void acceptsDeeplyNestedExpressions() {
+    assertThat(
+            analyzeQuery(
+                    "SELECT v"
+                        + " + v".repeat(500)
+                        + " AS n FROM e WHERE k > 1"
+                        + " + 1".repeat(500))
+                .queryClass())
+        .isEqualTo(QueryClass.ROW_LOCAL);
   }
 
   @Test

@@ -268,7 +268,7 @@ class KeyLocalTest {
   void keyLargerThanMemorySpills() {
     fixture.addInput(
         "e",
-        "SELECT CASE WHEN v % 100 = 0 THEN v % 7 ELSE 3 END AS k, v, (v * 7919 % 100003)::VARCHAR || repeat('x', 200) AS s FROM range(800000) t(v)",
+        "SELECT CASE WHEN v % 100 = 0 THEN v % 7 ELSE 3 END AS k, v, (v * 7919 % 100003)::VARCHAR || repeat('x', 1000) AS s FROM range(200000) t(v)",
         3);
     String sql =
         "SELECT k, v, s, n FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s, v) AS n FROM e) WHERE n % 1000 = 0";
