@@ -16,9 +16,12 @@ import dev.stagewrite.cli.table.HistoryCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -74,6 +77,10 @@ public final class Main {
 
   /** Runs one command and exits with its code. */
   public static void main(String[] arguments) {
+    // Jackson's initialization overlaps with the parsing of the arguments.
+    Parallelism.createThreadFactory("stagewrite-preload")
+        .newThread(() -> Json.encodeValue(Map.of()))
+        .start();
     System.exit(runCommand(arguments));
   }
 

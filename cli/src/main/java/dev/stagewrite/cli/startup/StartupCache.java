@@ -59,10 +59,12 @@ public final class StartupCache {
       }
       String classPath = String.join(File.pathSeparator, jars);
       Path archive = directory.resolve("classes.jsa");
-      // The JVM ignores an archive that is missing or does not match.
-      List<String> options =
-          List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:disable", "-cp", classPath);
-      recordArchive(directory, classPath, archive);
+      List<String> options = new ArrayList<>(List.of("-cp", classPath));
+      if (recordArchive(directory, classPath, archive)) {
+        // A JVM that the archive does not match ignores it, and would otherwise say so on standard
+        // output.
+        options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:disable"));
+      }
       Files.move(
           Files.write(
               directory.resolve("arguments.tmp"),
@@ -100,35 +102,47 @@ public final class StartupCache {
     return copy;
   }
 
-  private static void recordArchive(Path directory, String classPath, Path archive)
+  /**
+   * Lists the classes of a training run, then archives them. Returns whether both steps succeeded.
+   */
+  private static boolean recordArchive(Path directory, String classPath, Path archive)
       throws IOException, InterruptedException {
     Path root = Files.createTempDirectory("stagewrite-training-");
-    ClusterDescription cluster = ClusterDescription.create(root, new ClusterSize(1, 1, 1, 1));
-    Path partialArchive = directory.resolve("classes.tmp");
-    ProcessBuilder builder =
-        JavaProcesses.prepareJvm(
-            List.of(
-                "-XX:ArchiveClassesAtExit=" + partialArchive,
-                "-XX:TieredStopAtLevel=1",
-                "-Xlog:disable"),
-            TrainingRun.class.getName(),
-            List.of(
-                Files.write(root.resolve("cluster.json"), Json.encodeValue(cluster)).toString()),
-            cluster.variables());
-    builder.environment().put("CLASSPATH", classPath);
-    Process process =
-        builder
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("training.log").toFile())
-            .start();
     try {
-      if (process.waitFor(TRAINING_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          && process.exitValue() == 0
-          && Files.exists(partialArchive)) {
-        Files.move(partialArchive, archive);
+      ClusterDescription cluster = ClusterDescription.create(root, new ClusterSize(1, 1, 1, 1));
+      List<String> arguments =
+          List.of(Files.write(root.resolve("cluster.json"), Json.encodeValue(cluster)).toString());
+      Path classList = root.resolve("classes.txt");
+      for (List<String> options :
+          List.of(
+              List.of(
+                  "-XX:DumpLoadedClassList=" + classList,
+                  "-XX:TieredStopAtLevel=1",
+                  "-Djava.io.tmpdir=" + root),
+              List.of(
+                  "-Xshare:dump",
+                  "-XX:+UseG1GC",
+                  "-Xmx1g",
+                  "-XX:SharedClassListFile=" + classList,
+                  "-XX:SharedArchiveFile=" + archive))) {
+        ProcessBuilder builder =
+            JavaProcesses.prepareJvm(
+                options, TrainingRun.class.getName(), arguments, cluster.variables());
+        builder.environment().put("CLASSPATH", classPath);
+        Process process =
+            builder
+                .redirectErrorStream(true)
+                .redirectOutput(
+                    ProcessBuilder.Redirect.appendTo(directory.resolve("training.log").toFile()))
+                .start();
+        if (!process.waitFor(TRAINING_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            || process.exitValue() != 0) {
+          process.destroyForcibly().waitFor();
+          return false;
+        }
       }
+      return true;
     } finally {
-      process.destroyForcibly().waitFor();
       Engine.deleteRecursively(root);
     }
   }

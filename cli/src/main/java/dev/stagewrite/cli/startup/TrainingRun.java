@@ -42,7 +42,7 @@ final class TrainingRun {
             "rates=" + input.resolve("rates.parquet"),
             "--table",
             TABLE);
-    // Halting skips the nodes' graceful shutdown; the JVM still writes the archive.
+    // Halting skips the nodes' graceful shutdown.
     Runtime.getRuntime().halt(Math.max(exitCode, Main.runCommand("history", "--table", TABLE)));
   }
 }

@@ -92,14 +92,15 @@ class CommandLineTest {
   @Test
   void runsStoredCheckAtLaterCommit() throws Exception {
     String job = " --table checked --job-id first";
-    installation
-        .runCommand(
+    assertRefusal(
+        installation.runCommand(
             "run --no-commit --input events=events" + job,
             "--sql",
             SQL,
             "--check",
-            "FROM t WHERE event_id = 7")
-        .parseJson();
+            "FROM t WHERE event_id = 7"),
+        6,
+        "event_id = 7");
     assertRefusal(installation.runCommand("job commit" + job), 6, "event_id = 7");
     assertThat(installation.runCommand("job abort" + job).parseJson().get("status").textValue())
         .isEqualToIgnoringCase("aborted");
