@@ -168,6 +168,15 @@ final class ColumnWriter {
           values.getWords(), count, type == org.apache.parquet.format.Type.INT32, page);
       return Encoding.DELTA_BINARY_PACKED;
     }
+    if (count > 0 && type == org.apache.parquet.format.Type.BYTE_ARRAY) {
+      long[] lengths = scratch.reserveNumbers(count);
+      for (int index = 0; index < count; index++) {
+        lengths[index] = values.getLength(index);
+      }
+      Encodings.writeDeltas(lengths, count, true, page);
+      Encodings.writeStrings(values, false, page);
+      return Encoding.DELTA_LENGTH_BYTE_ARRAY;
+    }
     Encodings.writePlain(values, type, page);
     return Encoding.PLAIN;
   }

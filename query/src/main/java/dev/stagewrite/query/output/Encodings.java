@@ -169,7 +169,7 @@ final class Encodings {
   }
 
   /** Writes the bytes of each string, after its 4-byte length if {@code hasLengths}. */
-  private static void writeStrings(ValueBuffer values, boolean hasLengths, ByteSink sink) {
+  static void writeStrings(ValueBuffer values, boolean hasLengths, ByteSink sink) {
     byte[] target = sink.reserveBytes(Math.toIntExact(values.getSizeBytes()));
     int offset = sink.getSize();
     for (int index = 0; index < values.getCount(); index++) {
