@@ -89,6 +89,21 @@ final class ValueBuffer {
     }
   }
 
+  /** Adds the low {@code length} bytes, from 9 to 16, of a 128-bit number. */
+  void addBigEndian(long high, long low, int length) {
+    int shift = 8 * (16 - length);
+    long head = Long.reverseBytes((high << shift) | (low >>> 1 >>> (63 - shift)));
+    long tail = Long.reverseBytes(low << shift);
+    reserveWords(1)[2 * count] = length | (head << 32);
+    if (length <= MAXIMUM_INLINE_BYTES) {
+      words[2 * count++ + 1] = (head >>> 32) | (tail << 32);
+    } else {
+      words[2 * count++ + 1] = external.getSize();
+      external.writeNumber(head, 8);
+      external.writeNumber(tail, length - 8);
+    }
+  }
+
   void addValue(ValueBuffer source, int index) {
     if (isBinary() && source.getLength(index) > MAXIMUM_INLINE_BYTES) {
       addBytes(
@@ -114,8 +129,10 @@ final class ValueBuffer {
     if (length <= MAXIMUM_INLINE_BYTES) {
       ByteSink.setLong(target, offset, first >>> 32);
       ByteSink.setLong(target, offset + 4, second);
-    } else {
-      System.arraycopy(external.getBytes(), (int) second, target, offset, length);
+    } else if (length <= 16) {
+      ByteSink.setLong(target, offset, ByteSink.getLong(external.getBytes(), (int) second));
+      ByteSink.setLong(target, offset + 8, ByteSink.getLong(external.getBytes(), (int) second + 8));
+    } else { System.arraycopy(external.getBytes(), (int) second, target, offset, length);
     }
     return offset + length;
   }
@@ -138,11 +155,14 @@ final class ValueBuffer {
   /** Compares two strings whose first 8 bytes are equal. */
   int compareSuffixes(int left, int right) {
     if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) {
-      return compareExternal(left, this, right);
+      // Wide decimals mostly differ in their last 8 bytes only.
+      return getLength(left) == getLength(right) && getLength(left) <= 16 ? Long.compareUnsigned(getLast8Bytes(left), getLast8Bytes(right)) : compareExternal(left, this, right);
     }
     int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
     return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
   }
+
+  private long getLast8Bytes(int index) { return Long.reverseBytes(ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1] + getLength(index) - 8)); }
 
   private int getBytes8To11(int index) {
     long second = words[2 * index + 1];
@@ -175,6 +195,6 @@ final class ValueBuffer {
     for (int offset = start; offset < last; offset += 8) {
       hash = Long.rotateLeft((hash ^ ByteSink.getLong(bytes, offset)) * 0x9e3779b97f4a7c15L, 29);
     }
-    return hash ^ ByteSink.getLong(bytes, last);
+    return hash ^ Long.reverseBytes(ByteSink.getLong(bytes, last));
   }
 }

@@ -26,7 +26,8 @@ final class VectorReader {
   private final boolean isUnsigned;
   private final boolean isString;
   private final List<byte[]> enumLabels = new ArrayList<>();
-  private final ByteBuffer bigEndianValue = ByteBuffer.allocate(16);
+  private final int fixedLength;
+ private final boolean isUuid;
   private int widthBytes;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private int[] integers = new int[0];
@@ -34,7 +35,7 @@ final class VectorReader {
 
   /** A null {@code source} has only NULL values. */
   VectorReader(LeafColumn column, @Nullable DuckDbType source) {
-    this.column = column;
+    this.column = column; fixedLength = ParquetSchema.getFixedLength(column.type()); isUuid = column.type().typeId() == Type.TypeID.UUID;
     sourceName = source == null ? "NULL" : source.name();
     isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
     isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);
@@ -100,7 +101,7 @@ final class VectorReader {
     int start = target.getCount();
     if (isString) {
       readStrings(entries, target);
-    } else if (column.isBinary()) {
+    } else if (target.isBinary()) {
       for (int index : entries.indexes()) {
         if (index >= 0) {
           readAsBinary(index, target);
@@ -234,13 +235,12 @@ final class VectorReader {
     }
     long low = widthBytes == 16 ? data.getLong(16 * index) : readNumber(index);
     long high = widthBytes == 16 ? data.getLong(16 * index + 8) : isUnsigned ? 0 : low >> 63;
-    if (column.type().typeId() == Type.TypeID.UUID) {
+    if (isUuid) {
       high ^= Long.MIN_VALUE; // DuckDB inverts this bit so that UUIDs sort as signed integers.
     } else if ((isUnsigned && high < 0) || !hasAtMost38Digits(high, low)) {
       throw column.refuseValue("a value of more than 38 digits");
     }
-    int length = ParquetSchema.getFixedLength(column.type());
-    target.addBytes(bigEndianValue.putLong(0, high).putLong(8, low).array(), 16 - length, length);
+    target.addBigEndian(high, low, fixedLength);
   }
 
   private static boolean hasAtMost38Digits(long high, long low) {

@@ -37,7 +37,7 @@ class RoundTripPropertyTest {
           "(((# % 19999)::INT - 9999) * 0.01)::DECIMAL(4, 2)",
           "(((# % 1999999999)::INT - 999999999) * 0.001)::DECIMAL(9, 3)",
           "((# % 1000000000000000000)::BIGINT - 5000)::DECIMAL(18, 0)",
-          "((#::HUGEINT - 5000) * 0.01)::DECIMAL(22, 2)",
+          "((#::HUGEINT - 5000) * 0.01)::DECIMAL(22, 2)", "((#::HUGEINT - 5000) * 0.01)::DECIMAL(28, 2)", "((#::HUGEINT - 5000) * 0.01)::DECIMAL(30, 2)",
           "((#::DOUBLE - 1000) / 7)::FLOAT",
           "(#::DOUBLE - 1000) / 7",
           "['nan', '-0.0', '0.0', 'inf', '-inf', '1.5'][1 + (# % 6)::INT]::DOUBLE",
