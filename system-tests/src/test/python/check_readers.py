@@ -49,13 +49,17 @@ def get_storage_options() -> dict[str, str]:
 
 def normalize_column(name: str, type_name: str) -> str:
     """Returns a column as Polars has it: a UUID as bytes, and a map as a list of entries."""
-    template = {"uuid": '"{0}"::BLOB', "map": 'map_entries("{0}")'}.get(type_name, '"{0}"')
+    template = {"uuid": '"{0}"::BLOB', "map": 'map_entries("{0}")'}.get(
+        type_name, '"{0}"'
+    )
     return f'{template.format(name)} AS "{name}"'
 
 
 def format_rows(relation: duckdb.DuckDBPyRelation) -> list[str]:
     """Returns the sorted rows as text."""
-    columns = map(normalize_column, relation.columns, [column.id for column in relation.types])
+    columns = map(
+        normalize_column, relation.columns, [column.id for column in relation.types]
+    )
     texts = relation.project(", ".join(columns)).set_alias("t").project("t::VARCHAR")
     return sorted(row[0] for row in texts.fetchall())
 
@@ -77,7 +81,9 @@ def list_filters(
         yield expressions.IsNaN("v"), nan_ids
     for literal in [row["v"] for row in present_rows if not is_nan(row["v"])]:
         for predicate, compare in COMPARISONS.items():
-            expected_ids = [row["id"] for row in present_rows if compare(row["v"], literal)]
+            expected_ids = [
+                row["id"] for row in present_rows if compare(row["v"], literal)
+            ]
             yield predicate("v", literal), expected_ids
 
 
@@ -94,8 +100,13 @@ def check_table(case: TableCase) -> Iterator[str]:
     table = StaticTable.from_metadata(case["location"], get_storage_options())
     full_scan = table.scan().to_arrow()
     expected_rows = format_rows(duckdb.sql(case["sql"]))
-    polars_scan = polars.scan_iceberg(table, storage_options=get_storage_options() or None)
-    for reader, scan in [("pyiceberg", full_scan), ("Polars", polars_scan.collect().to_arrow())]:
+    polars_scan = polars.scan_iceberg(
+        table, storage_options=get_storage_options() or None
+    )
+    for reader, scan in [
+        ("pyiceberg", full_scan),
+        ("Polars", polars_scan.collect().to_arrow()),
+    ]:
         actual_rows = format_rows(duckdb.from_arrow(scan))
         if actual_rows != expected_rows:
             pairs = itertools.zip_longest(actual_rows, expected_rows)

@@ -140,7 +140,9 @@ final class ColumnWriter {
     int previousCount = distinctValues.getCount();
     long seenCount = chunk.getStatistics().getEntryCount();
     int maximumCount =
-        switch (column.type().typeId()) { case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP -> (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
+        switch (column.type().typeId()) {
+          case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP ->
+              (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
           default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
         };
     long[] ids = scratch.reserveNumbers(values.getCount());

@@ -132,7 +132,8 @@ final class ValueBuffer {
     } else if (length <= 16) {
       ByteSink.setLong(target, offset, ByteSink.getLong(external.getBytes(), (int) second));
       ByteSink.setLong(target, offset + 8, ByteSink.getLong(external.getBytes(), (int) second + 8));
-    } else { System.arraycopy(external.getBytes(), (int) second, target, offset, length);
+    } else {
+      System.arraycopy(external.getBytes(), (int) second, target, offset, length);
     }
     return offset + length;
   }
@@ -156,13 +157,18 @@ final class ValueBuffer {
   int compareSuffixes(int left, int right) {
     if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) {
       // Wide decimals mostly differ in their last 8 bytes only.
-      return getLength(left) == getLength(right) && getLength(left) <= 16 ? Long.compareUnsigned(getLast8Bytes(left), getLast8Bytes(right)) : compareExternal(left, this, right);
+      return getLength(left) == getLength(right) && getLength(left) <= 16
+          ? Long.compareUnsigned(getLast8Bytes(left), getLast8Bytes(right))
+          : compareExternal(left, this, right);
     }
     int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
     return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
   }
 
-  private long getLast8Bytes(int index) { return Long.reverseBytes(ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1] + getLength(index) - 8)); }
+  private long getLast8Bytes(int index) {
+    return Long.reverseBytes(
+        ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1] + getLength(index) - 8));
+  }
 
   private int getBytes8To11(int index) {
     long second = words[2 * index + 1];

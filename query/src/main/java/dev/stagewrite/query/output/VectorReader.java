@@ -27,7 +27,7 @@ final class VectorReader {
   private final boolean isString;
   private final List<byte[]> enumLabels = new ArrayList<>();
   private final int fixedLength;
- private final boolean isUuid;
+  private final boolean isUuid;
   private int widthBytes;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private int[] integers = new int[0];
@@ -35,7 +35,9 @@ final class VectorReader {
 
   /** A null {@code source} has only NULL values. */
   VectorReader(LeafColumn column, @Nullable DuckDbType source) {
-    this.column = column; fixedLength = ParquetSchema.getFixedLength(column.type()); isUuid = column.type().typeId() == Type.TypeID.UUID;
+    this.column = column;
+    fixedLength = ParquetSchema.getFixedLength(column.type());
+    isUuid = column.type().typeId() == Type.TypeID.UUID;
     sourceName = source == null ? "NULL" : source.name();
     isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
     isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);

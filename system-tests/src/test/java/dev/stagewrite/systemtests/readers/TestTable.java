@@ -2,6 +2,7 @@ package dev.stagewrite.systemtests.readers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.stagewrite.core.Json;
@@ -99,9 +100,8 @@ record TestTable(
       List<TestTable> tables, Map<String, String> variables, Path directory)
       throws IOException, InterruptedException {
     Path root = Path.of(System.getProperty("stagewrite.project-directory"));
-    String python =
-        runCommand(List.of(root.resolve("bin/install-readers").toString()), Map.of(), directory)
-            .strip();
+    String python = System.getenv("STAGEWRITE_PYTHON");
+    assumeTrue(python != null, "STAGEWRITE_PYTHON is not set; run bin/test");
     Path cases =
         Files.write(directory.resolve("tables.json"), Json.MAPPER.writeValueAsBytes(tables));
     assertThat(
