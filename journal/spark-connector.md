@@ -35,6 +35,18 @@ Spark keeps every task's commit message until the commit. Iceberg's messages hol
 hold two integers. The driver reads each record from the store on a thread pool, because `onDataWriterCommit` runs on Spark's
 scheduler thread. That costs one GET for each task.
 
+Peak live heap of the driver by `bin/benchmark spark-driver-memory --tasks 25000`, one run each:
+
+| No writer | Connector | Iceberg's writer |
+|---|---|---|
+| 107 MB | 126 MB | 298 MB |
+
+At 250,000 tasks Spark without a writer holds 444 MB. Extrapolated linearly, the connector adds at most 0.2 GB to that and Iceberg 1.9 GB.
+
+The first version of the benchmark ran tasks in the driver's JVM. There the connector committed 250,000 tasks with a peak of 1,945 MB, but
+25,000 tasks also reached 1,266 MB, and a histogram showed mostly byte arrays. With a separate executor they left the driver. What holds them
+on the executor's side is not known.
+
 ## Partitioned output
 
 Without a function catalog, a path-based source cannot ask Spark to sort by `day(...)`. Closing the least recently used file makes
@@ -50,6 +62,10 @@ Avoiding boxed values was expected to beat Iceberg's writer. It did not: on 8 in
 took 83 and 73 CPU seconds (zstd 3) against 83 and 70 (zstd 1). The dictionary limit mattered instead: 32 KiB rather than 2 MiB took
 Iceberg's writer to 61 and 48 CPU seconds, with 1% smaller output. The connector and the peers both use it. A column with a few thousand or more
 distinct values then relies on zstd alone.
+
+With equal Parquet settings, on `invoice_lines` through the store and alternating with Iceberg's writer, the connector took 25.3 and 20.1 s
+against 28.6 and 23.6 s, for the same 1,171 MB. A time limit ended its third run; Iceberg's took 20.1 s. Times fell throughout as other load
+ended, and the connector ran later in each round, so this shows parity, not a gain. peer-tuning.md has the command.
 
 Iceberg's appender parses Hadoop's default configuration for every file, which shows in thread dumps of one-row tasks. It is not fixed.
 

@@ -19,11 +19,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Measures Spark's live heap in a write of many tasks, each with one row of 14 columns, to local
- * files.
+ * Measures the Spark driver's live heap in a write of many tasks, each with one row of 14 columns,
+ * to local files.
  */
 @Command(name = "spark-driver-memory", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class SparkDriverMemoryBenchmark implements Callable<Integer> {
+  /** Tasks run in another process, so that their write buffers do not count as the driver's. */
+  private static final String EXECUTOR_SETTINGS =
+      "+spark.master=local-cluster[1,8,4096]+spark.executor.memory=4g+spark.master.rest.enabled=false";
+
   @Option(names = "--tasks", description = "Tasks of the write stage.")
   private int taskCount = 250_000;
 
@@ -59,7 +63,8 @@ public final class SparkDriverMemoryBenchmark implements Callable<Integer> {
     String sql = "SELECT " + columns + " FROM range(0, " + taskCount + ", 1, " + taskCount + ")";
     for (String description : peerDescriptions) {
       Path directory = Files.createTempDirectory("stagewrite-benchmark-");
-      try (SparkPeer peer = new SparkPeer(description, cpus, Map.of(), directory)) {
+      try (SparkPeer peer =
+          new SparkPeer(description + EXECUTOR_SETTINGS, cpus, Map.of(), directory)) {
         Location table = Location.of(directory.resolve("table"));
         SparkPeer.Result result =
             peer.runWrite(sql, Map.of(), List.of(), table, /* isHeapSampled= */ true);

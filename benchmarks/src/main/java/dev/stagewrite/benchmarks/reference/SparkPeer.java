@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * from benchmarks/peers on demand.
  */
 public final class SparkPeer implements AutoCloseable {
-  private static final Path PEER_DIRECTORY = Path.of("benchmarks/peers");
+  private static final Path PEER_DIRECTORY = Path.of("benchmarks/peers").toAbsolutePath();
   private static final String RESULT_PREFIX = "RESULT ";
   private static final Map<String, String> FORMAT_BY_KIND =
       Map.of("spark", "iceberg", "comet", "iceberg", "connector", "stagewrite", "noop", "noop");
@@ -72,6 +72,7 @@ public final class SparkPeer implements AutoCloseable {
     }
     Path workDirectory = Files.createTempDirectory(directory, kind);
     logFile = workDirectory.resolve("peer.log");
+    String classPath = buildClassPath();
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -83,7 +84,8 @@ public final class SparkPeer implements AutoCloseable {
                 "-Xmn4g",
                 "-XX:+UseParallelGC",
                 "-cp",
-                buildClassPath()));
+                classPath,
+                "-Dspark.executor.extraClassPath=" + classPath));
     for (String name :
         List.of(
             "java.lang",
@@ -101,6 +103,10 @@ public final class SparkPeer implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(logFile.toFile());
     builder.environment().putAll(variables);
     builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+    // For spark.master=local-cluster, whose executors take every jar from the class path above.
+    Files.createDirectory(workDirectory.resolve("jars"));
+    builder.environment().put("SPARK_HOME", workDirectory.toString());
+    builder.environment().put("SPARK_SCALA_VERSION", "2.13");
     process = builder.start();
   }
 
@@ -152,7 +158,7 @@ public final class SparkPeer implements AutoCloseable {
   }
 
   private String buildClassPath() throws IOException, InterruptedException {
-    Path listFile = PEER_DIRECTORY.resolve("target/" + kind + ".classpath").toAbsolutePath();
+    Path listFile = PEER_DIRECTORY.resolve("target/" + kind + ".classpath");
     if (System.getenv("STAGEWRITE_SKIP_BUILD") == null || !Files.exists(listFile)) {
       runMaven(
           "-f",
@@ -170,7 +176,8 @@ public final class SparkPeer implements AutoCloseable {
         + File.pathSeparator
         + Files.readString(listFile).strip()
         + (kind.equals("connector")
-            ? File.pathSeparator + "spark/target/stagewrite-spark-0.1.0.jar"
+            ? File.pathSeparator
+                + Path.of("spark/target/stagewrite-spark-0.1.0.jar").toAbsolutePath()
             : "");
   }
 
@@ -229,6 +236,7 @@ public final class SparkPeer implements AutoCloseable {
 
   @Override
   public void close() {
+    process.descendants().forEach(ProcessHandle::destroyForcibly);
     process.destroyForcibly().onExit().join();
   }
 }
