@@ -1,5 +1,8 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.peer.Codec;
+import dev.stagewrite.store.state.Session;
+import dev.stagewrite.store.state.WriteBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.store.backend.KeyValueStore;
@@ -95,7 +98,8 @@ public final class ReplicatedStore implements KeyValueStore {
 
   private void startGroups(PeerServer server, PeerSecurity security, StorageSettings settings)
       throws IOException {
-    Database.loadLibrary(directory.getRoot());
+    new Thread(() -> Codec.prepareTypes(WriteBatch.class, Session.class, ReadRequest.class, ReadRequest.Response.class), "prepare-codec").start();
+Database.loadLibrary(directory.getRoot());
     for (int index = 0;
         index < Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
         index++) {
