@@ -11,9 +11,14 @@ public final class Codec {
 
   private Codec() {}
 
-  /** Builds the encoders and decoders of {@code types}, which is slow enough to block an event loop. */
+  /**
+   * Builds the encoders and decoders of {@code types}, which is slow enough to block an event loop.
+   */
   public static void prepareTypes(Class<?>... types) {
-    for (Class<?> type : types) { MAPPER.writerFor(type); MAPPER.readerFor(type); }
+    for (Class<?> type : types) {
+      MAPPER.writerFor(type);
+      MAPPER.readerFor(type);
+    }
   }
 
   public static byte[] encodeBytes(Object value) {

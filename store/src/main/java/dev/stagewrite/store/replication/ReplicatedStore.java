@@ -1,8 +1,5 @@
 package dev.stagewrite.store.replication;
 
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.state.Session;
-import dev.stagewrite.store.state.WriteBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.store.backend.KeyValueStore;
@@ -12,6 +9,7 @@ import dev.stagewrite.store.body.ChunkPool;
 import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
@@ -23,6 +21,8 @@ import dev.stagewrite.store.raft.ReplicaEnvironment;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.state.Session;
+import dev.stagewrite.store.state.WriteBatch;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
@@ -98,8 +98,13 @@ public final class ReplicatedStore implements KeyValueStore {
 
   private void startGroups(PeerServer server, PeerSecurity security, StorageSettings settings)
       throws IOException {
-    new Thread(() -> Codec.prepareTypes(WriteBatch.class, Session.class, ReadRequest.class, ReadRequest.Response.class), "prepare-codec").start();
-Database.loadLibrary(directory.getRoot());
+    new Thread(
+            () ->
+                Codec.prepareTypes(
+                    WriteBatch.class, Session.class, ReadRequest.class, ReadRequest.Response.class),
+            "prepare-codec")
+        .start();
+    Database.loadLibrary(directory.getRoot());
     for (int index = 0;
         index < Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
         index++) {
