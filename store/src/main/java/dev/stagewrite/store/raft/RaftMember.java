@@ -40,6 +40,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
@@ -297,8 +298,7 @@ public final class RaftMember implements AutoCloseable {
   void adoptTerm(long term) throws IOException {
     server.requestVote(
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(createLocalHeader())
-            .setCandidateTerm(term)
+            .setServerRequest(createHeader(server.getId())).setCandidateTerm(term)
             .setCandidateLastEntry(TermIndex.valueOf(Long.MAX_VALUE, 0).toProto())
             .build());
   }
@@ -306,18 +306,19 @@ public final class RaftMember implements AutoCloseable {
   /** Starts an election without waiting for the election timeout. */
   void startElection() throws IOException {
     ReplicaStatus status = getStatus();
+// Ratis takes this request only from the leader that the replica follows, if there is one.
+RaftPeerId requestor = Objects.requireNonNullElse(division.getInfo().getLeaderId(), server.getId());
     server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(createLocalHeader())
-            .setLeaderLastEntry(
+            .setServerRequest(createHeader(requestor)).setLeaderLastEntry(
                 TermIndex.valueOf(status.lastEntryTerm(), Math.max(0, status.lastEntryIndex()))
                     .toProto())
             .build());
   }
 
-  private RaftRpcRequestProto createLocalHeader() {
+  private RaftRpcRequestProto createHeader(RaftPeerId requestor) {
     return RaftRpcRequestProto.newBuilder()
-        .setRequestorId(server.getId().toByteString())
+        .setRequestorId(requestor.toByteString())
         .setReplyId(server.getId().toByteString())
         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
         .build();
