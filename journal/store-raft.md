@@ -65,3 +65,23 @@ all members at once when the leader is slow.
 Ratis priorities were rejected: a candidate waits a full timeout, in both phases, for a paused peer
 of higher priority. At a start the preferred member simply stands first. Leadership is not moved back
 after a failure, since bodies, the bulk of the load, do not pass through the leader.
+
+## Failover
+
+A Ratis follower sleeps for a whole election timeout before it looks at the time of the last message,
+so it notices a dead leader after one to two timeouts. Shorter timeouts cause elections on a loaded
+machine. `FailoverTrigger` instead polls: after 900 ms of silence, the follower with the better log
+starts an election if the other follower has lost the leader too.
+
+The longest write through a surviving node, with the node that led most groups killed or paused in
+turn, on a busy machine:
+
+| Version | Killed, s | Paused, s |
+|---|---|---|
+| Timers of 500 to 750 ms (one run each) | 1.9 | 1.6 |
+| Timers of 700 to 1,100 ms, trigger refused | 1.48, 1.62, 1.72 | 1.81, 1.46, 1.31 |
+| The same timers, trigger working | 0.99, 1.05, 1.03 | 1.04, 1.16, 1.32 |
+
+The middle row was meant to be the result. The log showed that Ratis refused every request of the
+trigger, because it accepts one only in the name of the current leader. That version also took 4.1 s
+once, at a load average of 126 on 32 cores.

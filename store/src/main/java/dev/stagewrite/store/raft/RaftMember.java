@@ -298,7 +298,8 @@ public final class RaftMember implements AutoCloseable {
   void adoptTerm(long term) throws IOException {
     server.requestVote(
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(createHeader(server.getId())).setCandidateTerm(term)
+            .setServerRequest(createHeader(server.getId()))
+            .setCandidateTerm(term)
             .setCandidateLastEntry(TermIndex.valueOf(Long.MAX_VALUE, 0).toProto())
             .build());
   }
@@ -306,11 +307,13 @@ public final class RaftMember implements AutoCloseable {
   /** Starts an election without waiting for the election timeout. */
   void startElection() throws IOException {
     ReplicaStatus status = getStatus();
-// Ratis takes this request only from the leader that the replica follows, if there is one.
-RaftPeerId requestor = Objects.requireNonNullElse(division.getInfo().getLeaderId(), server.getId());
+    // Ratis takes this request only from the leader that the replica follows, if there is one.
+    RaftPeerId requestor =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), server.getId());
     server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(createHeader(requestor)).setLeaderLastEntry(
+            .setServerRequest(createHeader(requestor))
+            .setLeaderLastEntry(
                 TermIndex.valueOf(status.lastEntryTerm(), Math.max(0, status.lastEntryIndex()))
                     .toProto())
             .build());
