@@ -8,6 +8,7 @@ import dev.stagewrite.query.input.parquet.FileSelection;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -139,8 +140,9 @@ public final class InputFetcher {
   }
 
   private ScratchFile writeFile(ParquetAssembler assembler, ScratchFile file) throws IOException {
-    try {
-      assembler.writeFile(file.getPath(), environment.parallelism().limitTo(CHUNK_CONCURRENCY));
+    try (FileChannel channel = file.openChannel()) {
+      assembler.writeFile(
+          channel, file.createSink(channel), environment.parallelism().limitTo(CHUNK_CONCURRENCY));
       return file;
     } catch (IOException | RuntimeException e) {
       file.deleteFile();

@@ -1,11 +1,15 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local file for fetched input. It lies in memory while the process's budget allows, and on disk
@@ -48,6 +53,7 @@ final class ScratchFile implements AutoCloseable {
   private final boolean isInMemory;
   private long sizeBytes;
   private long closeNanos;
+  private @Nullable ByteBuffer mapping;
 
   private ScratchFile(Path root, boolean isInMemory) throws IOException {
     this.isInMemory = isInMemory;
@@ -110,12 +116,44 @@ final class ScratchFile implements AutoCloseable {
     return path;
   }
 
+  FileChannel openChannel() throws IOException {
+    return FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  /**
+   * Returns a thread-safe sink. It overwrites old content through a mapping, because concurrent
+   * writes to one file spin on its inode lock. New pages go through {@code channel}, which reports
+   * a full file system as an error where a mapping would fault.
+   */
+  RangeSink createSink(FileChannel channel) throws IOException {
+    if (mapping == null && channel.size() > SMALL_FILE_BYTES) {
+      mapping =
+          channel.map(
+              FileChannel.MapMode.READ_WRITE, 0, Math.min(channel.size(), Integer.MAX_VALUE));
+    }
+    ByteBuffer oldContent = mapping;
+    RangeSink channelSink = RangeSink.of(channel);
+    return oldContent == null
+        ? channelSink
+        : (position, data) -> {
+          if (position + data.remaining() <= oldContent.capacity()) {
+            oldContent.slice((int) position, data.remaining()).put(data);
+          } else {
+            channelSink.write(position, data);
+          }
+        };
+  }
+
   /** Deletes the file, instead of keeping it for reuse. */
   void deleteFile() {
     synchronized (IDLE_FILES) {
       memoryBytes -= sizeBytes;
     }
     try (space) {
+      // A mapping lasts until it is garbage collected, and would keep the pages of a deleted file.
+      if (mapping != null && Files.exists(path)) {
+        Files.write(path, new byte[0]);
+      }
       Files.deleteIfExists(path);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -203,6 +203,26 @@ class ParquetInputTest extends InputTestBase {
   }
 
   @Test
+  void reusedScratchFileShowsNoOldContent() throws IOException {
+    for (int rowCount : List.of(70_000, 50_000, 90_000, 60_000)) {
+      String sql =
+          "SELECT md5((range + "
+              + rowCount
+              + " * 10)::VARCHAR) AS digest FROM range("
+              + rowCount
+              + ")";
+      fixture.writeParquet("in.parquet", sql, "COMPRESSION uncompressed", "ROW_GROUP_SIZE 8192");
+      String summary = "SELECT count(*), sum(hash(digest)) FROM ";
+      assertThat(
+              fixture.readRows(
+                  fixture.openInput("in.parquet").pinInput(List.of()),
+                  Set.of("digest"),
+                  summary + "t"))
+          .isEqualTo(fixture.queryRows(summary + "(" + sql + ")"));
+    }
+  }
+
+  @Test
   void failsOnColumnThatWasNotFetched() throws IOException {
     fixture.writeParquet(
         "in.parquet", "SELECT 1 AS id, 2 AS other, {'a': 1} AS nested, [1] AS list");

@@ -9,8 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -158,12 +156,12 @@ public final class ParquetAssembler {
   }
 
   /**
-   * Fetches the chunks into {@code path}. A larger file keeps its size: the footer goes to its end.
+   * Fetches the chunks through {@code sink} into the file of {@code channel}. A larger file keeps
+   * its size: the footer goes to its end.
    */
-  public void writeFile(Path path, Parallelism parallelism) throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      RangeSink sink = RangeSink.of(channel);
+  public void writeFile(FileChannel channel, RangeSink sink, Parallelism parallelism)
+      throws IOException {
+    try {
       sink.write(Math.max(channel.size(), getSizeBytes()) - footer.length, ByteBuffer.wrap(footer));
       sink.write(0, ByteBuffer.wrap(encodeInteger(ParquetFooter.MAGIC)));
       sink.write(constantsOffset, ByteBuffer.wrap(constantChunks.toByteArray()));
