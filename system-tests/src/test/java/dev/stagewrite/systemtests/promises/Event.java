@@ -1,0 +1,94 @@
+package dev.stagewrite.systemtests.promises;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.job.CommitResult;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. All times come from the monotonic clock of the one driver process. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Submission.class),
+  @JsonSubTypes.Type(Event.Planning.class),
+  @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.Inventory.class)
+})
+sealed interface Event {
+  String table();
+
+  /** What a {@link Call} asked for. */
+  enum Operation {
+    RUN,
+    COMMIT,
+    ABORT,
+    TAG,
+    EXPIRE,
+    GC,
+    READ
+  }
+
+  /** How a reader found the current version. */
+  enum Source {
+    POINTER,
+    CATALOG
+  }
+
+  /** A job, recorded before it is first sent. */
+  record Submission(String table, JobSpecification job) implements Event {}
+
+  /**
+   * The table's version at a moment after a job was planned, which bounds the job's base version.
+   */
+  record Planning(String table, String jobId, long version) implements Event {}
+
+  /**
+   * A request and its response.
+   *
+   * @param version the explicit base version of COMMIT, or the version of TAG
+   * @param result present if the response said that the job is committed
+   * @param report the response of a maintenance operation
+   */
+  record Call(
+      String table,
+      Operation operation,
+      @Nullable String jobId,
+      @Nullable Long version,
+      long startNanos,
+      long endNanos,
+      @Nullable CommitResult result,
+      @Nullable JsonNode report,
+      @Nullable Failure failure)
+      implements Event {}
+
+  /**
+   * A read of all rows of one version.
+   *
+   * @param endNanos when the metadata had arrived
+   * @param currentVersion 0 if the table did not exist
+   * @param retainedJobs the job of each version in the metadata
+   * @param version the version whose rows were read
+   * @param missingFile a file of that version that did not exist; {@code rows} is then empty
+   * @param isStillRetained whether that version was in the metadata after {@code missingFile} was
+   *     found
+   */
+  record Read(
+      String table,
+      Source source,
+      long startNanos,
+      long endNanos,
+      long currentVersion,
+      Map<Long, String> retainedJobs,
+      long version,
+      Map<RowGroup, RowDigest> rows,
+      @Nullable String missingFile,
+      boolean isStillRetained)
+      implements Event {}
+
+  /** The data files and fragment records that no version references, after the last cleanup. */
+  record Inventory(String table, List<String> unreferencedObjects) implements Event {}
+}

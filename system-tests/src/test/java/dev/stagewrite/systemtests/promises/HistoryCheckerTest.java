@@ -1,0 +1,201 @@
+package dev.stagewrite.systemtests.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.systemtests.promises.Violation.Promise;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Changes a valid history in one way at a time, and expects the checker to name the broken promise.
+ */
+class HistoryCheckerTest {
+  private static final String TABLE = "invoices";
+  private static final JobSpecification FIRST =
+      new JobSpecification("first", WriteMode.OVERWRITE, 1, false);
+  private static final JobSpecification SECOND =
+      new JobSpecification("second", WriteMode.APPEND, 2, true);
+  private static final JobSpecification THIRD =
+      new JobSpecification("third", WriteMode.OVERWRITE, 3, false);
+  private static final Map<Long, String> JOBS = Map.of(1L, "first", 2L, "second", 3L, "third");
+  private static final RowGroup GROUP = new RowGroup("third", 1);
+  private final Map<RowGroup, RowDigest> rows = new HashMap<>(THIRD.computeExpectedRows());
+  private final List<Event> events =
+      new ArrayList<>(
+          List.of(
+              new Event.Submission(TABLE, FIRST),
+              createAcknowledgment(FIRST, 1),
+              new Event.Submission(TABLE, SECOND),
+              createAcknowledgment(SECOND, 2),
+              new Event.Submission(TABLE, THIRD),
+              new Event.Planning(TABLE, "third", 2),
+              createAcknowledgment(THIRD, 3),
+              new Event.Read(TABLE, Event.Source.POINTER, 40, 41, 3, JOBS, 3, rows, null, false),
+              new Event.Inventory(TABLE, List.of())));
+
+  private static Event.Call createAcknowledgment(JobSpecification job, long version) {
+    long rowCount =
+        job.computeExpectedRows().values().stream().mapToLong(RowDigest::rowCount).sum();
+    return new Event.Call(
+        TABLE,
+        Event.Operation.RUN,
+        job.jobId(),
+        null,
+        0,
+        version * 10,
+        new CommitResult(job.jobId(), version, 12, rowCount, 12, 1),
+        null,
+        null);
+  }
+
+  private static Event.Call createFailure(Event.Operation operation, String jobId, ErrorCode code) {
+    return new Event.Call(
+        TABLE, operation, jobId, null, 50, 51, null, null, new Failure(code, "refused"));
+  }
+
+  private static Event.Read createReadOfFirstVersion(Event.Source source, long startNanos) {
+    return new Event.Read(
+        TABLE,
+        source,
+        startNanos,
+        60,
+        1,
+        Map.of(1L, "first"),
+        1,
+        FIRST.computeExpectedRows(),
+        null,
+        false);
+  }
+
+  private List<Promise> findBrokenPromises(Event... addedEvents) {
+    return HistoryChecker.findViolations(
+            Stream.concat(events.stream(), Stream.of(addedEvents)).toList())
+        .stream()
+        .map(Violation::promise)
+        .distinct()
+        .toList();
+  }
+
+  @Test
+  void acceptsValidHistoryFromItsFile(@TempDir Path directory) throws IOException {
+    try (History history = new History(directory.resolve("history.jsonl"))) {
+      events.forEach(history::addEvent);
+    }
+    assertThat(History.readEvents(directory.resolve("history.jsonl"))).isEqualTo(events);
+    assertThat(findBrokenPromises(createReadOfFirstVersion(Event.Source.CATALOG, 15))).isEmpty();
+  }
+
+  @Test
+  void findsMixOfTwoVersions() {
+    rows.putAll(SECOND.computeExpectedRows());
+    assertThat(findBrokenPromises()).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void findsDoubledRows() {
+    rows.merge(GROUP, rows.get(GROUP), RowDigest::addRows);
+    assertThat(findBrokenPromises()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void findsOtherRowsWithTheSameCount() {
+    rows.put(GROUP, new RowDigest(rows.get(GROUP).rowCount(), rows.get(GROUP).checksum() + 1));
+    assertThat(findBrokenPromises()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void findsJobThatWasPublishedTwice() {
+    assertThat(findBrokenPromises(createAcknowledgment(SECOND, 4))).contains(Promise.P2);
+  }
+
+  @Test
+  void findsLostCommitAndStaleCatalog() {
+    assertThat(findBrokenPromises(createReadOfFirstVersion(Event.Source.POINTER, 25)))
+        .containsExactly(Promise.P3);
+    assertThat(findBrokenPromises(createReadOfFirstVersion(Event.Source.CATALOG, 25)))
+        .containsExactly(Promise.CATALOG_FRESHNESS);
+  }
+
+  @Test
+  void findsPublishedJobThatWasReportedAsAborted() {
+    assertThat(
+            findBrokenPromises(
+                createFailure(Event.Operation.ABORT, "second", ErrorCode.JOB_ABORTED)))
+        .containsExactly(Promise.P3);
+  }
+
+  @Test
+  void findsTwoWinnersOfOneVersion() {
+    JobSpecification rival = new JobSpecification("rival", WriteMode.APPEND, 4, true);
+    assertThat(
+            findBrokenPromises(new Event.Submission(TABLE, rival), createAcknowledgment(rival, 3)))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void findsOverwriteOfRowsThatAreNewerThanItsBase() {
+    assertThat(findBrokenPromises(new Event.Planning(TABLE, "third", 1)))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void findsMissingRows() {
+    rows.put(GROUP, RowDigest.ofRow("third"));
+    assertThat(findBrokenPromises()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void findsDeletedFileOnlyOfRetainedVersion() {
+    assertThat(
+            findBrokenPromises(
+                new Event.Read(
+                    TABLE, Event.Source.POINTER, 50, 51, 3, JOBS, 1, Map.of(), "0.parquet", true)))
+        .containsExactly(Promise.P6);
+    assertThat(
+            findBrokenPromises(
+                new Event.Read(
+                    TABLE, Event.Source.POINTER, 50, 51, 3, JOBS, 1, Map.of(), "0.parquet", false)))
+        .isEmpty();
+  }
+
+  @Test
+  void findsEarlyExpiry() {
+    assertThat(
+            findBrokenPromises(
+                new Event.Read(
+                    TABLE,
+                    Event.Source.POINTER,
+                    50,
+                    51,
+                    3,
+                    Map.of(3L, "third"),
+                    3,
+                    rows,
+                    null,
+                    false)))
+        .containsExactly(Promise.RETENTION);
+  }
+
+  @Test
+  void findsUnfinishedJobLeakedFileAndRefusedAppend() {
+    assertThat(
+            findBrokenPromises(
+                new Event.Submission(
+                    TABLE, new JobSpecification("late", WriteMode.APPEND, 5, true)),
+                new Event.Inventory(TABLE, List.of("orphan.parquet")),
+                createFailure(Event.Operation.RUN, "second", ErrorCode.CONFLICT)))
+        .containsExactlyInAnyOrder(
+            Promise.COMPLETION, Promise.RECLAMATION, Promise.DOCUMENTED_ERRORS);
+  }
+}

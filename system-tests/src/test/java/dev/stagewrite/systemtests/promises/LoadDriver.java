@@ -1,0 +1,170 @@
+package dev.stagewrite.systemtests.promises;
+
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
+ * writers share one table, and a third has its own.
+ *
+ * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
+ * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
+ * tables.
+ */
+public final class LoadDriver implements AutoCloseable {
+  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
+  private static final List<WriteMode> MODES =
+      List.of(
+          WriteMode.APPEND, WriteMode.APPEND, WriteMode.OVERWRITE, WriteMode.OVERWRITE_PARTITIONS);
+  private final History history;
+  private final List<TableClients> tables = new ArrayList<>();
+  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Parallelism.createThreadFactory("load-driver"));
+  private final Random seeds;
+  private final AtomicInteger jobCount = new AtomicInteger();
+  private volatile boolean isStopping;
+
+  /** Uploads the input, creates the tables and starts the load. */
+  LoadDriver(Map<String, String> variables, Path historyFile, long seed)
+      throws IOException, SQLException {
+    history = new History(historyFile);
+    seeds = new Random(seed);
+    Environment environment = Environment.fromVariables(variables);
+    Location input = Location.parse("s3://warehouse/promises_input_" + seed);
+    Path inputDirectory =
+        Files.createTempDirectory(historyFile.toAbsolutePath().getParent(), "input");
+    for (Path file : JobSpecification.generateInputs(inputDirectory)) {
+      environment
+          .store()
+          .putObject(
+              input.resolve(file.getFileName().toString()),
+              Payload.of(Files.readAllBytes(file)),
+              WriteCondition.NONE);
+      Files.delete(file);
+    }
+    Files.delete(inputDirectory);
+    ClusterAccess access = ClusterAccess.fromVariables(variables).orElseThrow();
+    CoordinatorClient coordinator = new CoordinatorClient(access);
+    for (String name : List.of("shared", "single")) {
+      tables.add(
+          new TableClients(
+              Table.at(environment, Location.parse("s3://warehouse/promises_" + name + "_" + seed)),
+              input,
+              coordinator,
+              history,
+              variables.get("STAGEWRITE_READ_TOKEN")));
+    }
+    environment.parallelism().forEach(tables, TableClients::createTable);
+    startClients(access.endpoints());
+  }
+
+  /** Runs the load for a fixed time and checks its history. */
+  public static void main(String[] arguments) throws Exception {
+    if (arguments.length != 3) {
+      throw new IllegalArgumentException(
+          "Expected the arguments HISTORY_FILE DURATION_SECONDS SEED");
+    }
+    try (LoadDriver driver =
+        new LoadDriver(System.getenv(), Path.of(arguments[0]), Long.parseLong(arguments[2]))) {
+      for (int second = 0; second < Integer.parseInt(arguments[1]); second += 5) {
+        System.out.printf("second=%d commitCount=%d%n", second, driver.getCommitCount());
+        Sleeper.SYSTEM.sleep(Duration.ofSeconds(5));
+      }
+      driver.finishLoad();
+    }
+    HistoryChecker.main(new String[] {arguments[0]});
+  }
+
+  int getCommitCount() {
+    return tables.stream().mapToInt(TableClients::getCommitCount).sum();
+  }
+
+  /**
+   * Waits until the running jobs have ended, which they must once the faults have, and audits the
+   * tables.
+   */
+  void finishLoad() throws InterruptedException, ExecutionException, TimeoutException {
+    isStopping = true;
+    CompletableFuture.allOf(loops.toArray(CompletableFuture[]::new))
+        .get(FINISH_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    tables.parallelStream().forEach(TableClients::auditTable);
+  }
+
+  private void startClients(List<URI> catalogs) {
+    for (TableClients table : List.of(tables.get(0), tables.get(0), tables.get(1))) {
+      startLoop(
+          300,
+          random ->
+              table.completeJob(
+                  new JobSpecification(
+                      "job-" + jobCount.incrementAndGet(),
+                      MODES.get(random.nextInt(MODES.size())),
+                      random.nextInt(1, 1000),
+                      random.nextInt(4) == 0),
+                  random.nextBoolean()));
+    }
+    for (TableClients table : tables) {
+      startLoop(
+          400, random -> table.getReader().readTable(null, random.nextInt(3) == 0 ? random : null));
+      startLoop(
+          400,
+          random ->
+              table.getReader().readTable(catalogs.get(random.nextInt(catalogs.size())), null));
+    }
+    startLoop(600, random -> chooseTable(random).interfereWithJob(random));
+    startLoop(1000, random -> chooseTable(random).expireVersions());
+    startLoop(1000, random -> chooseTable(random).collectGarbage());
+    startLoop(1000, random -> chooseTable(random).collectGarbage());
+  }
+
+  private TableClients chooseTable(Random random) {
+    return tables.get(random.nextInt(tables.size()));
+  }
+
+  private void startLoop(int maximumPauseMillis, Consumer<Random> action) {
+    Random random = new Random(seeds.nextLong());
+    loops.add(
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isStopping) {
+                action.accept(random);
+                Sleeper.SYSTEM.sleep(Duration.ofMillis(random.nextInt(maximumPauseMillis)));
+              }
+            },
+            executor));
+  }
+
+  @Override
+  public void close() throws IOException {
+    isStopping = true;
+    executor.shutdownNow();
+    history.close();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.stagewrite.systemtests.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cli.local.ClusterSize;
+import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cli.local.Node;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.store.s3.FaultSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Checks the history of {@link LoadDriver} on real processes that are killed, paused and lose a
+ * disk. For a longer run, set {@code -Dstagewrite.rounds} (each round has every fault once, in
+ * random order) and {@code -Dstagewrite.seed}.
+ */
+class PromisesTest {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
+  private final long seed = Long.getLong("stagewrite.seed", 1);
+  private final Random random = new Random(seed);
+  private LocalCluster cluster;
+  private LoadDriver driver;
+
+  private enum Fault {
+    KILL_COORDINATOR_AND_WORKER,
+    PAUSE_COORDINATOR_AND_WORKER,
+    PAUSE_STORE,
+    WIPE_STORE,
+    KILL_ONE_OF_EACH,
+    PAUSE_ALL_STORES,
+    KILL_ALL
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
+  void historyKeepsEveryPromiseUnderFaults(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path historyFile = directory.resolve("history.jsonl");
+    try (LocalCluster processes = LocalCluster.start(directory, new ClusterSize(3, 2, 3, 2))) {
+      cluster = processes;
+      restoreCluster();
+      try (LoadDriver load = new LoadDriver(cluster.getVariables(), historyFile, seed)) {
+        driver = load;
+        for (Fault fault : chooseFaults()) {
+          System.out.printf(
+              "%s %s commitCount=%d%n", Instant.now(), fault, driver.getCommitCount());
+          injectFault(fault);
+          restoreCluster();
+        }
+        awaitCommits();
+        driver.finishLoad();
+      }
+    }
+    List<Event> events = History.readEvents(historyFile);
+    System.out.println(HistoryChecker.countEvents(events));
+    assertThat(HistoryChecker.findViolations(events))
+        .as("-Dstagewrite.seed=%d; history and logs in %s", seed, directory)
+        .isEmpty();
+    assertThat(HistoryChecker.countEvents(events))
+        .containsKeys(
+            "POINTER rows", "CATALOG rows", "GC succeeded", "EXPIRE succeeded", "TAG succeeded");
+  }
+
+  private List<Fault> chooseFaults() {
+    List<Fault> faults = new ArrayList<>();
+    Collections.nCopies(Integer.getInteger("stagewrite.rounds", 0), List.of(Fault.values()))
+        .forEach(faults::addAll);
+    if (faults.isEmpty()) {
+      faults.addAll(
+          List.of(
+              Fault.KILL_COORDINATOR_AND_WORKER,
+              Fault.PAUSE_COORDINATOR_AND_WORKER,
+              Fault.PAUSE_STORE,
+              Fault.WIPE_STORE));
+    }
+    Collections.shuffle(faults, random);
+    return faults;
+  }
+
+  /** While one node of each role is down, jobs must still commit. */
+  private void injectFault(Fault fault) throws Exception {
+    Sleeper.SYSTEM.sleep(Duration.ofMillis(random.nextInt(500)));
+    Node store = cluster.getNodes("store").get(random.nextInt(3));
+    Node worker = cluster.getNodes("worker").get(random.nextInt(3));
+    Node coordinator = findActiveCoordinator();
+    switch (fault) {
+      case KILL_COORDINATOR_AND_WORKER -> {
+        killNodes(List.of(coordinator, worker));
+        awaitCommits();
+      }
+      case KILL_ONE_OF_EACH -> {
+        killNodes(List.of(store, coordinator, worker));
+        awaitCommits();
+      }
+      case KILL_ALL -> killNodes(cluster.getNodes());
+      case PAUSE_COORDINATOR_AND_WORKER ->
+          pauseNodes(List.of(coordinator, worker), this::awaitCommits);
+      case PAUSE_STORE -> pauseNodes(List.of(store), this::awaitCommits);
+      case PAUSE_ALL_STORES ->
+          pauseNodes(cluster.getNodes("store"), () -> Sleeper.SYSTEM.sleep(Duration.ofSeconds(6)));
+      case WIPE_STORE -> {
+        killNodes(List.of(store));
+        Files.move(
+            Path.of(store.dataDirectory()),
+            Path.of(store.dataDirectory() + "-lost-" + UUID.randomUUID()));
+        awaitCommits();
+      }
+    }
+  }
+
+  private Node findActiveCoordinator() {
+    return cluster.getNodes("coordinator").stream()
+        .filter(
+            node -> {
+              JsonNode health = cluster.getAdminClient().readStatus(node).health();
+              return health != null && health.path("role").asText().equals("active");
+            })
+        .findFirst()
+        .orElse(cluster.getNodes("coordinator").get(0));
+  }
+
+  private static void killNodes(List<Node> nodes) {
+    List<ProcessHandle> processes =
+        nodes.stream().map(node -> node.findProcess().orElseThrow()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+  }
+
+  private static void pauseNodes(List<Node> nodes, Runnable action) throws Exception {
+    try {
+      sendSignal("STOP", nodes);
+      action.run();
+    } finally {
+      sendSignal("CONT", nodes);
+    }
+  }
+
+  private static void sendSignal(String signal, List<Node> nodes) throws Exception {
+    String pids =
+        nodes.stream().map(node -> String.valueOf(node.pid())).collect(Collectors.joining(" "));
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor())
+        .isZero();
+  }
+
+  /**
+   * Restarts what was killed. Listings are stale and paged, and one write in a hundred loses its
+   * response.
+   */
+  private void restoreCluster() throws IOException {
+    cluster.startMissingNodes();
+    for (Node node : cluster.getNodes("store")) {
+      cluster
+          .getAdminClient()
+          .setFaults(
+              node, new FaultSettings(random.nextLong(), 0, 0, 50, 0.05, 200, 0, 0, 0, 0.01, 0));
+    }
+  }
+
+  /**
+   * Waits for more commits than there are writers, so that some job both started and ended
+   * meanwhile.
+   */
+  private void awaitCommits() {
+    int targetCount = driver.getCommitCount() + 4;
+    long startNanos = System.nanoTime();
+    while (driver.getCommitCount() < targetCount) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time without 4 commits, -Dstagewrite.seed=%d", seed)
+          .isLessThan(PROGRESS_TIMEOUT);
+      Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
+    }
+  }
+}

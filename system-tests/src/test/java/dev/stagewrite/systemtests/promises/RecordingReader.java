@@ -1,0 +1,268 @@
+package dev.stagewrite.systemtests.promises;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.parquet.Parquet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads whole versions of one table with Iceberg's Java library, and records what it got.
+ * Thread-safe.
+ */
+final class RecordingReader {
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+  private final Table table;
+  private final History history;
+  private final String readToken;
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Every read fetches every file, but equal bytes are decoded once. The key is their SHA-256. */
+  private final Map<String, Map<RowGroup, RowDigest>> decodedFiles = new ConcurrentHashMap<>();
+
+  private final AtomicReference<HttpResponse<String>> cachedResponse = new AtomicReference<>();
+
+  RecordingReader(Table table, History history, String readToken) {
+    this.table = table;
+    this.history = history;
+    this.readToken = readToken;
+  }
+
+  /**
+   * Reads the current version, or with {@code travelRandom} any retained one, through {@code
+   * catalog} or else the pointer.
+   */
+  void readTable(@Nullable URI catalog, @Nullable Random travelRandom) {
+    long startNanos = history.getNanos();
+    try {
+      Optional<TableMetadata> metadata =
+          catalog == null ? loadFromPointer() : loadFromCatalog(catalog);
+      Event.Source source = catalog == null ? Event.Source.POINTER : Event.Source.CATALOG;
+      if (metadata.isEmpty()) {
+        history.addEvent(
+            new Event.Read(
+                getName(),
+                source,
+                startNanos,
+                history.getNanos(),
+                0,
+                Map.of(),
+                0,
+                Map.of(),
+                null,
+                false));
+      } else {
+        List<Snapshot> snapshots = metadata.get().snapshots();
+        readSnapshot(
+            source,
+            startNanos,
+            metadata.get(),
+            travelRandom == null
+                ? metadata.get().currentSnapshot()
+                : snapshots.get(travelRandom.nextInt(snapshots.size())));
+      }
+    } catch (RuntimeException e) {
+      history.addEvent(
+          new Event.Call(
+              getName(),
+              Event.Operation.READ,
+              null,
+              null,
+              startNanos,
+              history.getNanos(),
+              null,
+              null,
+              Failure.of(e)));
+    }
+  }
+
+  /** Reads every retained version, and returns the data files that they reference. */
+  Set<Location> readRetainedVersions() {
+    Set<Location> files = new HashSet<>();
+    long startNanos = history.getNanos();
+    TableMetadata metadata = loadFromPointer().orElseThrow();
+    metadata
+        .snapshots()
+        .forEach(
+            snapshot ->
+                files.addAll(readSnapshot(Event.Source.POINTER, startNanos, metadata, snapshot)));
+    return files;
+  }
+
+  long readCurrentVersion() {
+    return loadFromPointer()
+        .map(metadata -> metadata.currentSnapshot().sequenceNumber())
+        .orElse(0L);
+  }
+
+  private List<Location> readSnapshot(
+      Event.Source source, long startNanos, TableMetadata metadata, Snapshot snapshot) {
+    long endNanos = history.getNanos();
+    Map<RowGroup, RowDigest> rows = new HashMap<>();
+    List<Location> files = new ArrayList<>();
+    String missingFile = null;
+    try {
+      files.addAll(planFiles(metadata, snapshot));
+      table
+          .getEnvironment()
+          .parallelism()
+          .limitTo(4)
+          .map(files, file -> readFile(file, metadata.schema()))
+          .forEach(
+              groups ->
+                  groups.forEach((group, digest) -> rows.merge(group, digest, RowDigest::addRows)));
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.OBJECT_CHANGED) {
+        throw e;
+      }
+      missingFile = e.getMessage();
+    }
+    history.addEvent(
+        new Event.Read(
+            getName(),
+            source,
+            startNanos,
+            endNanos,
+            metadata.currentSnapshot().sequenceNumber(),
+            metadata.snapshots().stream()
+                .collect(
+                    Collectors.toMap(
+                        Snapshot::sequenceNumber,
+                        retained -> retained.summary().get("stagewrite.job-id"))),
+            snapshot.sequenceNumber(),
+            rows,
+            missingFile,
+            missingFile != null
+                && loadFromPointer()
+                    .filter(latest -> latest.snapshot(snapshot.snapshotId()) != null)
+                    .isPresent()));
+    return files;
+  }
+
+  private List<Location> planFiles(TableMetadata metadata, Snapshot snapshot) {
+    List<Location> files = new ArrayList<>();
+    for (ManifestFile manifest : snapshot.dataManifests(table.getFileIo())) {
+      try (ManifestReader<DataFile> reader =
+          ManifestFiles.read(manifest, table.getFileIo(), metadata.specsById())) {
+        reader.forEach(file -> files.add(Location.parse(file.location())));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return files;
+  }
+
+  private Map<RowGroup, RowDigest> readFile(Location file, Schema schema) {
+    byte[] content = table.getStore().readObject(file);
+    return decodedFiles.computeIfAbsent(
+        Digests.computeSha256(content),
+        key -> {
+          Map<RowGroup, RowDigest> groups = new HashMap<>();
+          try (CloseableIterable<Record> records =
+              Parquet.read(new InMemoryInputFile(content))
+                  .project(schema)
+                  .createReaderFunc(
+                      fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))
+                  .build()) {
+            records.forEach(
+                row ->
+                    groups.merge(
+                        new RowGroup((String) row.getField("job"), (Long) row.getField("region")),
+                        RowDigest.ofRow(
+                            IntStream.range(0, row.size()).mapToObj(row::get).toArray()),
+                        RowDigest::addRows));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return groups;
+        });
+  }
+
+  private Optional<TableMetadata> loadFromPointer() {
+    Location prefix = table.getLocation().resolve("metadata");
+    return table
+        .getStore()
+        .getObject(prefix.resolve("version-hint.text"))
+        .map(pointer -> prefix.resolve(new String(pointer.content(), UTF_8) + ".metadata.json"))
+        .map(
+            file ->
+                TableMetadataParser.fromJson(new String(table.getStore().readObject(file), UTF_8)));
+  }
+
+  /** Revalidates the previous response with its ETag, so that a wrong 304 shows as a stale read. */
+  private Optional<TableMetadata> loadFromCatalog(URI catalog) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(catalog.resolve("/v1/namespaces/default/tables/" + getName()))
+            .timeout(CATALOG_TIMEOUT)
+            .header("Authorization", "Bearer " + readToken);
+    HttpResponse<String> cached = cachedResponse.get();
+    if (cached != null) {
+      request.header("If-None-Match", cached.headers().firstValue("ETag").orElseThrow());
+    }
+    try {
+      HttpResponse<String> received =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = received.statusCode() == 304 ? cached : received;
+      if (response.statusCode() == 404) {
+        return Optional.empty();
+      }
+      if (response.statusCode() != 200) {
+        throw StagewriteException.of(
+            response.statusCode() == 503 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE,
+            "Catalog %s answered %d: %s",
+            catalog,
+            response.statusCode(),
+            response.body());
+      }
+      cachedResponse.set(response);
+      return Optional.of(
+          TableMetadataParser.fromJson(
+              Json.MAPPER.readTree(response.body()).get("metadata").toString()));
+    } catch (IOException | InterruptedException e) {
+      throw new StagewriteException(
+          ErrorCode.STORE_UNAVAILABLE, "Catalog " + catalog + " did not answer: " + e, e);
+    }
+  }
+
+  private String getName() {
+    return table.getLocation().getName();
+  }
+}

@@ -1,0 +1,287 @@
+package dev.stagewrite.systemtests.promises;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.systemtests.promises.Violation.Promise;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Checks the events of one table. It learns from the responses only which job has which version,
+ * and computes each version's rows itself, by applying the jobs in version order.
+ */
+final class TableChecker {
+  private static final Set<ErrorCode> TRANSIENT_CODES =
+      Set.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+  private final List<Event> events;
+  private final List<Event.Call> calls;
+  private final List<Event.Read> reads;
+  private final Map<String, JobSpecification> jobs = new HashMap<>();
+  private final NavigableMap<Long, String> jobByVersion = new TreeMap<>();
+  private final Map<String, Long> versionByJob = new HashMap<>();
+  private final Map<Long, Map<RowGroup, RowDigest>> expectedRows =
+      new HashMap<>(Map.of(0L, Map.of()));
+  private final Set<Violation> violations = new LinkedHashSet<>();
+
+  TableChecker(List<Event> events) {
+    this.events = events;
+    this.calls = selectEvents(Event.Call.class);
+    this.reads = selectEvents(Event.Read.class);
+    selectEvents(Event.Submission.class)
+        .forEach(submission -> jobs.put(submission.job().jobId(), submission.job()));
+  }
+
+  List<Violation> findViolations() {
+    calls.stream()
+        .map(Event.Call::result)
+        .filter(Objects::nonNull)
+        .forEach(result -> assignVersion(result.version(), result.jobId()));
+    reads.forEach(read -> read.retainedJobs().forEach(this::assignVersion));
+    computeExpectedRows();
+    reads.forEach(this::checkRows);
+    checkRealTimeOrder();
+    checkRetention();
+    selectEvents(Event.Planning.class).forEach(this::checkConflict);
+    calls.forEach(this::checkResponse);
+    checkCompletion();
+    return List.copyOf(violations);
+  }
+
+  private void assignVersion(long version, String jobId) {
+    if (!jobByVersion.computeIfAbsent(version, key -> jobId).equals(jobId)) {
+      addViolation(
+          Promise.P4,
+          "version " + version + " belongs to both " + jobId + " and " + jobByVersion.get(version));
+    }
+    if (versionByJob.computeIfAbsent(jobId, key -> version) != version) {
+      addViolation(
+          Promise.P2,
+          jobId + " was published as both version " + version + " and " + versionByJob.get(jobId));
+    }
+  }
+
+  private void computeExpectedRows() {
+    for (Map.Entry<Long, String> entry : jobByVersion.entrySet()) {
+      JobSpecification job = jobs.get(entry.getValue());
+      Map<RowGroup, RowDigest> previous = expectedRows.get(entry.getKey() - 1);
+      if (job == null || previous == null) {
+        addViolation(
+            Promise.P3,
+            "version " + entry.getKey() + " or its predecessor belongs to no submitted job");
+        return;
+      }
+      Map<RowGroup, RowDigest> rows = new HashMap<>(previous);
+      rows.keySet().removeAll(selectReplacedGroups(job, previous));
+      rows.putAll(job.computeExpectedRows());
+      expectedRows.put(entry.getKey(), rows);
+    }
+  }
+
+  private static Set<RowGroup> selectReplacedGroups(
+      JobSpecification job, Map<RowGroup, RowDigest> rows) {
+    if (job.mode() != WriteMode.OVERWRITE_PARTITIONS) {
+      return job.mode() == WriteMode.OVERWRITE ? rows.keySet() : Set.of();
+    }
+    Set<RowGroup> written = job.computeExpectedRows().keySet();
+    return rows.keySet().stream()
+        .filter(group -> written.contains(new RowGroup(job.jobId(), group.region())))
+        .collect(Collectors.toSet());
+  }
+
+  private void checkRows(Event.Read read) {
+    Map<RowGroup, RowDigest> expected = expectedRows.get(read.version());
+    if (read.missingFile() != null) {
+      if (read.isStillRetained()) {
+        addViolation(
+            Promise.P6,
+            "retained version " + read.version() + " lacks a file: " + read.missingFile());
+      }
+    } else if (expected != null && !expected.keySet().equals(read.rows().keySet())) {
+      addViolation(
+          Promise.P1,
+          "version "
+              + read.version()
+              + " has the groups "
+              + read.rows().keySet()
+              + "; expected "
+              + expected.keySet());
+    } else if (expected != null) {
+      read.rows()
+          .forEach(
+              (group, digest) -> {
+                if (!digest.equals(expected.get(group))) {
+                  addViolation(
+                      digest.rowCount() < expected.get(group).rowCount() ? Promise.P5 : Promise.P2,
+                      "version "
+                          + read.version()
+                          + " has "
+                          + digest
+                          + " in "
+                          + group
+                          + "; expected "
+                          + expected.get(group));
+                }
+              });
+    }
+  }
+
+  /** A read returns at least every version that was acknowledged or read before it started. */
+  private void checkRealTimeOrder() {
+    NavigableMap<Long, Long> versionByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    calls.stream()
+        .filter(call -> call.result() != null)
+        .forEach(call -> versionByTime.merge(call.endNanos(), call.result().version(), Math::max));
+    reads.forEach(read -> versionByTime.merge(read.endNanos(), read.currentVersion(), Math::max));
+    long maximumVersion = 0;
+    for (Map.Entry<Long, Long> entry : versionByTime.entrySet()) {
+      maximumVersion = Math.max(maximumVersion, entry.getValue());
+      entry.setValue(maximumVersion);
+    }
+    for (Event.Read read : reads) {
+      long knownVersion = versionByTime.lowerEntry(read.startNanos()).getValue();
+      if (read.currentVersion() < knownVersion) {
+        addViolation(
+            read.source() == Event.Source.CATALOG ? Promise.CATALOG_FRESHNESS : Promise.P3,
+            "the read at startNanos="
+                + read.startNanos()
+                + " got version "
+                + read.currentVersion()
+                + " after version "
+                + knownVersion
+                + " was visible");
+      }
+    }
+  }
+
+  private void checkRetention() {
+    List<Event.Call> tags =
+        calls.stream()
+            .filter(call -> call.operation() == Event.Operation.TAG && call.failure() == null)
+            .toList();
+    for (Event.Read read : reads) {
+      LongStream.concat(
+              LongStream.rangeClosed(
+                  Math.max(1, read.currentVersion() - TableClients.RETAINED_VERSION_COUNT + 1),
+                  read.currentVersion()),
+              tags.stream()
+                  .filter(tag -> tag.endNanos() < read.startNanos())
+                  .mapToLong(Event.Call::version))
+          .filter(version -> !read.retainedJobs().containsKey(version))
+          .forEach(
+              version ->
+                  addViolation(
+                      Promise.RETENTION,
+                      "version " + version + " had expired at version " + read.currentVersion()));
+    }
+  }
+
+  /**
+   * An overwrite replaces only rows that existed when it was planned, or in a base version that a
+   * client named.
+   */
+  private void checkConflict(Event.Planning planning) {
+    Long version = versionByJob.get(planning.jobId());
+    long baseVersion =
+        calls.stream()
+            .filter(call -> planning.jobId().equals(call.jobId()))
+            .map(Event.Call::version)
+            .filter(Objects::nonNull)
+            .reduce(planning.version(), Math::max);
+    if (version != null && expectedRows.containsKey(version)) {
+      selectReplacedGroups(jobs.get(planning.jobId()), expectedRows.get(version - 1)).stream()
+          .filter(group -> versionByJob.get(group.jobId()) > baseVersion)
+          .forEach(
+              group ->
+                  addViolation(
+                      Promise.P4,
+                      planning.jobId()
+                          + " replaced "
+                          + group
+                          + ", which is newer than its base version "
+                          + baseVersion));
+    }
+  }
+
+  private void checkResponse(Event.Call call) {
+    if (call.result() != null && jobs.containsKey(call.jobId())) {
+      long expectedCount =
+          jobs.get(call.jobId()).computeExpectedRows().values().stream()
+              .mapToLong(RowDigest::rowCount)
+              .sum();
+      if (call.result().rowCount() != expectedCount
+          || !call.result().jobId().equals(call.jobId())) {
+        addViolation(
+            Promise.P2,
+            call.jobId()
+                + " was acknowledged with "
+                + call.result()
+                + "; expected rowCount="
+                + expectedCount);
+      }
+    }
+    if (call.failure() == null) {
+      return;
+    }
+    ErrorCode code = call.failure().code();
+    if (code == ErrorCode.JOB_ABORTED && versionByJob.containsKey(call.jobId())) {
+      addViolation(
+          Promise.P3,
+          call.jobId()
+              + " was reported as aborted, but has version "
+              + versionByJob.get(call.jobId()));
+    }
+    boolean isDocumented =
+        switch (code) {
+          case CONFLICT ->
+              jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).mode() != WriteMode.APPEND;
+          case JOB_ABORTED ->
+              calls.stream()
+                  .anyMatch(
+                      other ->
+                          other.operation() == Event.Operation.ABORT
+                              && other.jobId().equals(call.jobId()));
+          case FRAGMENTS_MISSING -> call.operation() == Event.Operation.COMMIT;
+          default -> TRANSIENT_CODES.contains(code);
+        };
+    if (!isDocumented) {
+      addViolation(
+          Promise.DOCUMENTED_ERRORS,
+          call.operation() + " of " + call.jobId() + " failed with " + call.failure());
+    }
+  }
+
+  private void checkCompletion() {
+    Set<String> unfinishedJobs = new TreeSet<>(jobs.keySet());
+    calls.stream()
+        .filter(
+            call ->
+                call.result() != null
+                    || (call.failure() != null && call.failure().code() == ErrorCode.JOB_ABORTED))
+        .forEach(call -> unfinishedJobs.remove(call.jobId()));
+    List<Event.Inventory> inventories = selectEvents(Event.Inventory.class);
+    if (!unfinishedJobs.isEmpty() || inventories.isEmpty()) {
+      addViolation(
+          Promise.COMPLETION, "the run did not finish; jobs without an outcome: " + unfinishedJobs);
+    }
+    inventories.stream()
+        .flatMap(inventory -> inventory.unreferencedObjects().stream())
+        .forEach(object -> addViolation(Promise.RECLAMATION, "gc left " + object));
+  }
+
+  private <T> List<T> selectEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private void addViolation(Promise promise, String description) {
+    violations.add(new Violation(promise, events.get(0).table() + ": " + description));
+  }
+}

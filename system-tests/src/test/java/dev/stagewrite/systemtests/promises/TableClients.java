@@ -1,0 +1,241 @@
+package dev.stagewrite.systemtests.promises;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that clients perform on one table, each recorded in the history. Thread-safe. */
+final class TableClients {
+  /** The {@code --retain-last} of every expiry. Its {@code --older-than} is zero. */
+  static final int RETAINED_VERSION_COUNT = 3;
+
+  private static final InjectedFaults FAULTS = new InjectedFaults(0.25, 2, 0.1, 300);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private final Table table;
+  private final Location input;
+  private final JobService coordinator;
+  private final History history;
+  private final RecordingReader reader;
+  private final List<JobSpecification> submittedJobs = new CopyOnWriteArrayList<>();
+  private final Set<String> plannedJobIds = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger commitCount = new AtomicInteger();
+
+  TableClients(
+      Table table, Location input, JobService coordinator, History history, String readToken) {
+    this.table = table;
+    this.input = input;
+    this.coordinator = coordinator;
+    this.history = history;
+    this.reader = new RecordingReader(table, history, readToken);
+  }
+
+  RecordingReader getReader() {
+    return reader;
+  }
+
+  int getCommitCount() {
+    return commitCount.get();
+  }
+
+  /** Publishes version 1 and tags it, so that it must outlive every expiry. */
+  void createTable() {
+    completeJob(new JobSpecification("first", WriteMode.OVERWRITE, 1, false), true);
+    history.recordCall(
+        table,
+        Event.Operation.TAG,
+        null,
+        1L,
+        () -> new VersionManager(table).createTag("audit", 1L, false));
+  }
+
+  /**
+   * Repeats a job until it is committed or aborted. After a conflict it commits on the current
+   * version, or aborts.
+   */
+  void completeJob(JobSpecification job, boolean overridesConflict) {
+    history.addEvent(new Event.Submission(getName(), job));
+    submittedJobs.add(job);
+    Event.Call call = runJob(job);
+    while (call.failure() != null && call.failure().code() != ErrorCode.JOB_ABORTED) {
+      if (call.failure().code() != ErrorCode.CONFLICT) {
+        Sleeper.SYSTEM.sleep(RETRY_DELAY);
+        call = runJob(job);
+      } else if (overridesConflict) {
+        call = commitJob(job.jobId(), findCurrentVersion().orElse(null));
+      } else {
+        call = abortJob(job.jobId());
+      }
+    }
+    plannedJobIds.remove(job.jobId());
+    if (call.result() != null) {
+      commitCount.incrementAndGet();
+    }
+  }
+
+  /** Acts as a second committer of a running job, or sometimes aborts it. */
+  void interfereWithJob(Random random) {
+    List<String> jobIds = List.copyOf(plannedJobIds);
+    if (!jobIds.isEmpty()) {
+      String jobId = jobIds.get(random.nextInt(jobIds.size()));
+      if (random.nextInt(25) == 0) {
+        abortJob(jobId);
+      } else {
+        commitJob(jobId, null);
+      }
+    }
+  }
+
+  void expireVersions() {
+    history.recordCall(
+        table,
+        Event.Operation.EXPIRE,
+        null,
+        null,
+        () ->
+            new VersionManager(table).expireVersions(Duration.ZERO, RETAINED_VERSION_COUNT, false));
+  }
+
+  void collectGarbage() {
+    history.recordCall(
+        table,
+        Event.Operation.GC,
+        null,
+        null,
+        () -> new GarbageCollector(table).collectTable(false));
+  }
+
+  /**
+   * Repeats every job id, cleans up, reads every retained version, and records what else remains.
+   */
+  void auditTable() {
+    table
+        .getEnvironment()
+        .parallelism()
+        .limitTo(8)
+        .forEach(List.copyOf(submittedJobs), this::runJob);
+    long startNanos = System.nanoTime();
+    List<String> unreferencedObjects;
+    // A zombie can write after a cleanup, so the cleanup is repeated.
+    do {
+      collectGarbage();
+      unreferencedObjects = listUnreferencedObjects(reader.readRetainedVersions());
+    } while (!unreferencedObjects.isEmpty()
+        && System.nanoTime() - startNanos < CLEANUP_TIMEOUT.toNanos());
+    history.addEvent(new Event.Inventory(getName(), unreferencedObjects));
+  }
+
+  private List<String> listUnreferencedObjects(Set<Location> referencedFiles) {
+    List<Location> objects = new ArrayList<>();
+    for (String prefix : List.of("data", "_jobs")) {
+      table
+          .getStore()
+          .forEachPage(
+              table.getLocation().resolve(prefix),
+              ObjectStore.Depth.DESCENDANTS,
+              page -> page.objects().forEach(object -> objects.add(object.location())));
+    }
+    return objects.stream()
+        .filter(object -> !referencedFiles.contains(object))
+        .map(Location::uri)
+        .filter(uri -> !uri.contains("/plans/"))
+        .toList();
+  }
+
+  private Event.Call runJob(JobSpecification job) {
+    QueryRequest query =
+        QueryRequest.of(
+                job.jobId(), table.getLocation(), job.toSql(), Map.of("events", List.of(input)))
+            .withMode(job.mode())
+            .withPartitionBy(List.of("region"))
+            .withBatchSizeBytes(0L);
+    return history.recordCall(
+        table,
+        Event.Operation.RUN,
+        job.jobId(),
+        null,
+        () ->
+            coordinator
+                .runJob(new JobSubmission(query, true, FAULTS), this::recordPlanning)
+                .result());
+  }
+
+  private void recordPlanning(JobProgress progress) {
+    String jobId = progress.key().jobId();
+    if (progress.phase() == JobProgress.Phase.RUNNING && plannedJobIds.add(jobId)) {
+      findCurrentVersion()
+          .ifPresent(version -> history.addEvent(new Event.Planning(getName(), jobId, version)));
+    }
+  }
+
+  private Optional<Long> findCurrentVersion() {
+    return Optional.ofNullable(
+            history
+                .recordCall(table, Event.Operation.READ, null, null, reader::readCurrentVersion)
+                .report())
+        .map(JsonNode::asLong);
+  }
+
+  private Event.Call commitJob(String jobId, @Nullable Long baseVersion) {
+    return history.recordCall(
+        table,
+        Event.Operation.COMMIT,
+        jobId,
+        baseVersion,
+        () -> {
+          Job job;
+          try {
+            job = Job.load(table, jobId);
+          } catch (StagewriteException e) {
+            // Cleanup deletes the plan of an ended job.
+            return Committer.getOutcome(
+                jobId, new JobInspector(table).findOutcome(jobId).orElseThrow(() -> e));
+          }
+          return new Committer(job)
+              .commitJob(
+                  baseVersion == null ? job.getPlan().baseVersion() : baseVersion, result -> {});
+        });
+  }
+
+  private Event.Call abortJob(String jobId) {
+    return history.recordCall(
+        table,
+        Event.Operation.ABORT,
+        jobId,
+        null,
+        () ->
+            Committer.getOutcome(
+                jobId, new JobStateMachine(table, jobId).abortJob("the load driver aborted it")));
+  }
+
+  private String getName() {
+    return table.getLocation().getName();
+  }
+}
