@@ -48,3 +48,10 @@ each worker's first message.
   reading the code; the announcement now comes last.
 - Asking for the progress of a job that had no state was an error. A client whose coordinator died
   while planning would have failed, and not resubmitted. A test found it.
+
+## Measurements
+
+`bin/benchmark fault-overhead --batches 120 --faults none,killed_coordinator`, three alternating
+runs on a loaded machine: the job took 3.82 s (3.59 to 4.32) without the kill and 7.36 s (6.10 to
+8.12) with it. The takeovers took 2.90, 2.74 and 2.71 s, and the jobs replayed
+0, 0 and 0 batches.

@@ -21,3 +21,11 @@ name, which never repeats.
 
 Iceberg's clients require a namespace, and tables often sit directly in the bucket, so the
 namespace `default` names the warehouse itself.
+
+## Measurements
+
+`bin/benchmark dashboards --seconds 12`, with three stores, the worker and the load generator on the
+same 12 cores and about one commit a second: p99 was 15.6, 24.0 and 12.9 ms, and p50 about 3 ms. No
+request failed or saw an old version. That meets the 50 ms required and misses the aim of 10 ms. In
+the warm-up run, when all 1,000 connections reach cold JVMs, p99 was 1.1 s. At the lowest CPU
+priority on an overloaded machine, p99 was 47 to 96 ms, and 5.8 s in the warm-up.

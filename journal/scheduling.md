@@ -64,3 +64,31 @@ The first version of that benchmark reported a commit of 1,444 ms at 250,000 bat
 finished instantly, so the last record waited behind about 20,000 others for the 256 threads that
 check files, which take 12,800 records/s at 20 ms. The last batches now arrive at 4,000/s. Above
 12,800/s that queue is real.
+
+With `-Xmx512m` and `--batches 250000 --workers 600`: 13,682 batches/s, 130 MB and 81 ms.
+
+`bin/benchmark fault-overhead --batches 120`, eight workers, three alternating runs:
+
+| Fault | Without it | With it |
+|---|---|---|
+| One worker at a tenth of its speed | 3.16 s (3.07 to 3.30) | 3.42 s (3.33 to 3.43) |
+| One worker killed and restarted | 3.82 s (3.59 to 4.32) | 6.64 s (5.70 to 8.54) |
+
+The slow worker adds 8%. Its lost capacity alone adds 12.7% to the computing part of a job on eight
+workers, so 3% needs about 30 workers. The killed worker's cost is probably the start of the child
+process, which a job this short cannot hide.
+
+`bin/benchmark tiny-batches --batches 20000` on 12 cores that other builds also used: 424, 467, 631
+and 488 batches/s, which misses the 3,000 required. In the best run a batch cost 7.7 ms of CPU in
+the three stores, 5.7 ms in the worker and 0.9 ms in the coordinator. The worker's connection and
+sender threads took 5% of its CPU; its profile is led by DuckDB's three statements for each batch,
+then by the S3 client. At 14 ms a batch, 3,000 batches/s needs 43 cores, so the next gains are in
+the store's requests and the engine's fixed cost, not in scheduling.
+
+`bin/benchmark small-job`, ten runs: 0.29 s (0.25 to 0.39) from a running client, 0.85 s (0.78 to
+2.76) with the command, which misses the 0.5 s required, and 1.58 s (1.40 to 1.82) in process. The
+command loads no DuckDB or AWS class; the rest of its time is the JVM, picocli and Jackson.
+
+What overlapping fetch, compute and upload gains by itself has not been measured on quiet cores.
+Note that the reference workload's 32 batches and two replays take five rounds of eight slots, and
+leave six slots idle in the last.
