@@ -16,7 +16,8 @@ final class PartialFile implements AutoCloseable {
   /** Bounds the duration of the final fsync. */
   private static final long SYNC_INTERVAL_BYTES = 128L << 20;
 
-  private final BodyFiles files;
+  static final int ALIGNMENT_BYTES = 4096;
+private final BodyFiles files;
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
@@ -29,7 +30,7 @@ final class PartialFile implements AutoCloseable {
     directory.requireSpace(body.sizeBytes());
     path = files.reservePartialFile(body);
     try {
-      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, com.sun.nio.file.ExtendedOpenOption.DIRECT);
     } catch (IOException e) {
       files.deletePartialFile(path);
       throw e;
@@ -37,9 +38,10 @@ final class PartialFile implements AutoCloseable {
   }
 
   void writeBytes(ByteBuffer source) throws IOException {
-    while (source.hasRemaining()) {
-      writtenBytes += channel.write(source);
-    }
+    // Only the last chunk is unaligned; publishFile removes its padding.
+    writtenBytes += source.remaining();
+    source.limit((source.limit() + ALIGNMENT_BYTES - 1) / ALIGNMENT_BYTES * ALIGNMENT_BYTES);
+    while (source.hasRemaining()) { channel.write(source); }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
       syncedBytes = writtenBytes;
@@ -56,8 +58,7 @@ final class PartialFile implements AutoCloseable {
               + " bytes of body "
               + body.toName());
     }
-    channel.force(false);
-    files.publishFile(path, body);
+    channel.truncate(writtenBytes); channel.force(false); files.publishFile(path, body);
   }
 
   @Override
