@@ -181,7 +181,6 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
   private void copyBody(BodyId body) throws IOException, ExecutionException, InterruptedException {
     try (PartialFile file = new PartialFile(files, environment.directory(), body)) {
       BlockChecksums checksums = new BlockChecksums();
-ChunkWriter chunks = new ChunkWriter(environment.chunkPool(), chunk -> { try { file.writeBytes(chunk); } catch (IOException e) { throw new java.io.UncheckedIOException(e); } return io.vertx.core.Future.succeededFuture(); });
       for (BodyRange remainder = BodyRange.ofWholeBody(body);
           remainder.length() > 0;
           remainder = remainder.skipSegment()) {
@@ -194,9 +193,10 @@ ChunkWriter chunks = new ChunkWriter(environment.chunkPool(), chunk -> { try { f
                     .onSuccess(content::complete)
                     .onFailure(content::completeExceptionally));
         checksums.addData(ByteBuffers.viewBytes(content.get()));
- chunks.writeBytes(ByteBuffers.viewBytes(content.get())); }
- chunks.writeBytes(checksums.finishTrailer()); chunks.flushChunk();
-file.publishFile();
+        file.writeBytes(ByteBuffers.viewBytes(content.get()));
+      }
+      file.writeBytes(checksums.finishTrailer());
+      file.publishFile();
     }
   }
 

@@ -19,7 +19,7 @@ public final class ChunkPool {
 
   ByteBuffer takeChunk() {
     ByteBuffer chunk = freeChunks.pollFirst();
-    return chunk == null ? ByteBuffer.allocateDirect(CHUNK_BYTES + PartialFile.ALIGNMENT_BYTES - 1).alignedSlice(PartialFile.ALIGNMENT_BYTES) : chunk.clear();
+    return chunk == null ? ByteBuffer.allocateDirect(CHUNK_BYTES) : chunk.clear();
   }
 
   /** Takes {@code chunk} back once {@code writes} has completed. */

@@ -16,8 +16,7 @@ final class PartialFile implements AutoCloseable {
   /** Bounds the duration of the final fsync. */
   private static final long SYNC_INTERVAL_BYTES = 128L << 20;
 
-  static final int ALIGNMENT_BYTES = 4096;
-private final BodyFiles files;
+  private final BodyFiles files;
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
@@ -30,7 +29,7 @@ private final BodyFiles files;
     directory.requireSpace(body.sizeBytes());
     path = files.reservePartialFile(body);
     try {
-      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, com.sun.nio.file.ExtendedOpenOption.DIRECT);
+      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {
       files.deletePartialFile(path);
       throw e;
@@ -38,10 +37,9 @@ private final BodyFiles files;
   }
 
   void writeBytes(ByteBuffer source) throws IOException {
-    // Only the last chunk is unaligned; publishFile removes its padding.
-    writtenBytes += source.remaining();
-    source.limit((source.limit() + ALIGNMENT_BYTES - 1) / ALIGNMENT_BYTES * ALIGNMENT_BYTES);
-    while (source.hasRemaining()) { channel.write(source); }
+    while (source.hasRemaining()) {
+      writtenBytes += channel.write(source);
+    }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
       syncedBytes = writtenBytes;
@@ -58,7 +56,8 @@ private final BodyFiles files;
               + " bytes of body "
               + body.toName());
     }
-    channel.truncate(writtenBytes); channel.force(false); files.publishFile(path, body);
+    channel.force(false);
+    files.publishFile(path, body);
   }
 
   @Override
