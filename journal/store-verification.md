@@ -25,6 +25,7 @@ back or wiped while only a lagging peer is up; and each disk wiped in turn.
 | 11 | 3 | 3 | 89,827 | 22,832 | 97 | 0 |
 | 12 | 5 | 2 | 112,114 | 23,640 | 79 | 0 |
 | 13 | 3 | 2 | 55,444 | 14,538 | 52 | 0 |
+| 14 | 3 | 2 | 57,447 | 15,293 | 52 | 0 |
 
 To show that the test can fail, `RecoveryGate` was changed to wait for one other member instead of
 both. The short form then reported a read that missed an acknowledged write.
@@ -66,6 +67,16 @@ overloaded cores, 1.63 s and 1.86 s.
 Against the better peer's median, small PUTs are 3.2 times as fast (the goal is 5) and small GETs
 1.4 times (the goal is 2). Large GETs take 0.37 of the CPU and large PUTs 1.6 times as much (the goal
 is 0.5 for both).
+
+| Second series, on a quieter machine | Bundled store | MinIO | SeaweedFS |
+|---|---|---|---|
+| 1 KB conditional PUT/s | 9,462; 9,301; 11,065 | 881; 1,052; 853 | 2,205; 3,048; 3,657 |
+| 1 KB GET/s | 40,145; 42,138; 48,029 | 11,075; 10,604; 14,478 | 12,668; 16,859; 19,529 |
+| 36 MB PUT, CPU s/GB | 6.42; 5.61; 5.93 | 3.90; 4.20; 3.63 | 31.46; 28.18; 27.96 |
+| 36 MB GET, CPU s/GB | 0.58; 0.45; 0.47 | 1.58; 1.67; 1.50 | 1.69; 1.46; 1.37 |
+
+Here the ratios are 3.1, 2.5, 0.31 for large GETs and 1.5 for large PUTs. The longest write was
+4.61 s with a leader paused and 1.04 s with one killed.
 
 The first measurement had 3 s of warm-up and showed no advantage at all. The JIT compiler was the
 cause: it still took 29% of a node's CPU in a profile that began after 30 s of load, and a fresh
