@@ -46,6 +46,9 @@ Parts of a multipart upload always use it, since stores differ in their support 
   where a stall costs most. The timer instead measures progress (256 KiB per timeout), and only the
   wait after an upload scales with the size. It doubles after each timeout, so a store that is slow
   everywhere still gets its requests through.
+- With a paused leader, one write once took 4.6 s, which matches a 1.5 s timeout and a doubled one.
+  With several endpoints the timeout now doubles only every second time. That cause is inferred, and
+  two timeouts in a row would still take 3 s.
 - Avoiding an endpoint for a fixed time makes a real request stall each time that the period ends.
   An avoided endpoint gets background HEAD requests instead.
 - Failure and slowness are one number: a failure sets the latency estimate to a minute.

@@ -21,8 +21,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param endpoints equivalent endpoints of one store; empty for AWS
  * @param trustedCertificates a PEM file that replaces the JVM's trust store
  * @param listingStaleness the staleness bound of a store that advertises none
- * @param stallTimeout how long the first attempt of a request may make no progress; it doubles
- *     after each timeout
+ * @param stallTimeout how long the first attempt of a request may make no progress; it grows after
+ *     timeouts
  * @param retryTimeout no attempt starts later than this after the first; zero allows one attempt
  * @param maximumPutBytes a larger payload is uploaded in parts of this size
  */

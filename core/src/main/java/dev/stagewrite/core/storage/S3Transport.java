@@ -115,7 +115,13 @@ final class S3Transport implements AutoCloseable {
       S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, AtomicInteger timeoutCount) {
     Instant signedAt = signer.getStoreTime();
     HttpUriRequestBase request = signer.signCall(call, endpoint.bucketUri, signedAt);
-    Duration timeout = settings.stallTimeout().multipliedBy(1L << Math.min(timeoutCount.get(), 6));
+    // A first timeout can be an election behind a healthy node, and the retry can reach the paused
+    // one.
+    int timeoutsPerDoubling = settings.endpoints().size() > 1 ? 2 : 1;
+    Duration timeout =
+        settings
+            .stallTimeout()
+            .multipliedBy(1L << Math.min(timeoutCount.get() / timeoutsPerDoubling, 6));
     long startNanos = System.nanoTime();
     try (StallTimer timer = new StallTimer(request, timeout)) {
       Payload payload = call.payload;
