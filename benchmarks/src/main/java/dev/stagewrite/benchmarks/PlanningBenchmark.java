@@ -117,6 +117,9 @@ public final class PlanningBenchmark {
         "plan and open 250,000 batches over an Iceberg input",
         5,
         index -> openJob(createRequest("large", index).withBatchSizeBytes(0L)));
+    System.out.println(
+        "planned batches: "
+            + openJob(createRequest("large", 0).withBatchSizeBytes(0L)).getPlan().batchCount());
   }
 
   private QueryRequest createRequest(String inputName, int index) {

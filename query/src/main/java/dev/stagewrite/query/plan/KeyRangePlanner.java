@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
  */
 final class KeyRangePlanner {
   /**
-   * The most bytes that the batches may read, as a multiple of the input. An exchange costs about
-   * as much as reading three times.
+   * The most bytes that the batches may read, as a multiple of the input. An exchange takes about
+   * twice as long.
    */
   private static final double MAXIMUM_READ_FACTOR = 2;
 

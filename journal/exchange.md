@@ -1,0 +1,51 @@
+# Key-local execution: the exchange and key ranges
+
+## Problem
+
+All rows of a key must reach one batch, through the store, under replays and zombies.
+
+## The exchange
+
+A map batch lets DuckDB write one Parquet file for each bucket and concatenates them into one object. Its
+record lists their lengths and checksums, so a reducer reads only its ranges. Map batches are ordinary
+batches: the first record wins, and a late attempt is never read.
+
+Encodings for one reference file (4.3 million rows, 32 buckets; single runs on a busy machine, so the times
+are rough and only the sizes decided):
+
+| Encoding | 4 columns: MB, write s | 9 columns: MB, write s |
+|---|---|---|
+| v1 plain | 132, 1.3 | 263, 4.3 |
+| v1, LZ4 | 57, 1.3 | 117, 5.0 |
+| v2 | 41, 0.9 | 105, 4.1 |
+| v2, LZ4 (chosen) | 38, 1.2 | 81, 3.9 |
+| v2, zstd 1 | 37, 1.3 | 68, 3.5 |
+
+With default row groups, a map batch of 2 KB rows and two buckets ran out of 512 MiB, because a row group
+is buffered whole. Row groups are now limited to 8 MB. A window over one key of 1.5 GB finishes in 512 MiB.
+A window over 1 KB rows failed under an 80 MB limit, far below the smallest default of 512 MiB.
+
+Reducers copy each 256 map records into one create-only object, so later reducers read about 1,000 objects
+for 250,000 maps. The data still takes one request for each map and bucket, which is why buckets are limited
+to 1,024. An exchange of that size has not been run.
+
+## Key ranges
+
+The exchange alone only tied with Comet, which aggregates before its shuffle. But the reference events are
+nearly ordered by `shipment_id`, as ids that grow over time usually are. Row group statistics show this, so
+a batch can own a range of keys and read the row groups that overlap it. The planner uses ranges when they
+read less than twice the input, and otherwise the exchange.
+
+`bin/benchmark reference --query shipment_totals,latest_events --files 32 --stores 1 --worker-cpus 0-7 --slots 8`,
+32-core AMD EPYC, 4% replays, every result checked. The two methods ran alternately; the exchange was
+forced by emptying `BatchPlanner.RANGE_KEY_TYPES`. The peers' figures are from a separate run (peer-tuning.md).
+
+| Wall s | `shipment_totals` | `latest_events` |
+|---|---|---|
+| Key ranges | 4.14, 3.79, 4.01 | 17.12, 16.79, 16.87 |
+| Hash exchange | 9.29, 8.13, 8.16 | 31.35 (one run) |
+| Spark with Comet | 8.7, 8.4, 9.1 | 33.0, 31.9, 29.1 |
+| Spark | 23.7, 20.1, 19.2 | 45.4, 41.2, 42.4 |
+
+On input that is not ordered by the key, expect the exchange's row: level with Comet, and for the window
+only 1.35 times as fast as Spark. Ranges trust the files' statistics, as pruning does.
