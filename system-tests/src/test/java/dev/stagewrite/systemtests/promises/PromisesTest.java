@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -34,6 +36,7 @@ class PromisesTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
   private final long seed = Long.getLong("stagewrite.seed", 1);
   private final Random random = new Random(seed);
+  private final Set<Node> killedNodes = new HashSet<>();
   private LocalCluster cluster;
   private LoadDriver driver;
 
@@ -135,9 +138,15 @@ class PromisesTest {
         .orElse(cluster.getNodes("coordinator").get(0));
   }
 
-  private static void killNodes(List<Node> nodes) {
-    List<ProcessHandle> processes =
-        nodes.stream().map(node -> node.findProcess().orElseThrow()).toList();
+  private static ProcessHandle getProcess(Node node) {
+    return node.findProcess()
+        .orElseThrow(
+            () -> new AssertionError("Node " + node.name() + " exited without an injected fault"));
+  }
+
+  private void killNodes(List<Node> nodes) {
+    List<ProcessHandle> processes = nodes.stream().map(PromisesTest::getProcess).toList();
+    killedNodes.addAll(nodes);
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
   }
@@ -153,7 +162,9 @@ class PromisesTest {
 
   private static void sendSignal(String signal, List<Node> nodes) throws Exception {
     String pids =
-        nodes.stream().map(node -> String.valueOf(node.pid())).collect(Collectors.joining(" "));
+        nodes.stream()
+            .map(node -> String.valueOf(getProcess(node).pid()))
+            .collect(Collectors.joining(" "));
     assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor())
         .isZero();
   }
@@ -163,6 +174,10 @@ class PromisesTest {
    * response.
    */
   private void restoreCluster() throws IOException {
+    cluster.getNodes().stream()
+        .filter(node -> !killedNodes.contains(node))
+        .forEach(PromisesTest::getProcess);
+    killedNodes.clear();
     cluster.startMissingNodes();
     for (Node node : cluster.getNodes("store")) {
       cluster
