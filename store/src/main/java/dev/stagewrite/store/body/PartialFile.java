@@ -16,6 +16,9 @@ final class PartialFile implements AutoCloseable {
   /** Bounds the duration of the final fsync. */
   private static final long SYNC_INTERVAL_BYTES = 128L << 20;
 
+  /** Larger writes cost the kernel more in page allocation; see journal/store-cpu.md. */
+  private static final int WRITE_BYTES = 128 * 1024;
+
   private final BodyFiles files;
   private final BodyId body;
   private final Path path;
@@ -37,8 +40,9 @@ final class PartialFile implements AutoCloseable {
   }
 
   void writeBytes(ByteBuffer source) throws IOException {
-    while (source.hasRemaining()) {
-      writtenBytes += channel.write(source);
+    int end = source.limit();
+    while (source.position() < end) {
+      writtenBytes += channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)));
     }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
