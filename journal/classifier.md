@@ -37,7 +37,7 @@ that the walk did not visit, which protects against new operator properties afte
 
 `SplitEquivalenceTest` runs 80 generated queries by default. A run of 1,200
 (`-Dstagewrite.query-count=1200 -Dstagewrite.seed=1000`) matched the unsplit result every time: 275 row-local,
-435 key-local and 490 global. That run preceded key ranges and row group pruning.
+435 key-local and 490 global. That run preceded key ranges and pruning; with them, 400 more (seed 5000) matched.
 
 ## Not done
 
