@@ -63,6 +63,19 @@ Other shapes, from one run each on an overloaded machine (minimum thread CPU ms 
 | Two `DECIMAL(38)` columns | 463 (31 MB) | 842 (30 MB); 1,294 at first |
 | 1,000 rows | 1.9 | 1.3 |
 
+## Result
+
+`JDK_JAVA_OPTIONS=-Xmx1g bin/benchmark batch-cpu --runs 5 --warm-up-runs 5`, three processes in turn, CPU seconds:
+
+| Variant | Medians | Ratios to `COPY` |
+|---|---|---|
+| DuckDB's `COPY`, local | 1.36, 1.29, 1.68 | |
+| The query alone | 0.74, 0.76, 0.96 | 0.54, 0.59, 0.57 |
+| The query and the encoder, local | 1.09, 1.06, 1.42 | 0.80, 0.82, 0.85 |
+| The whole batch, through S3 | 1.23, 1.40, 1.58 | 0.90, 1.09, 0.94 |
+
+The required 1.15 is met, and the aim of 0.7 is missed.
+
 ## Wrong guesses
 
 - I expected 3 ns a value in Java, and a ratio of 0.6. It is about 9 ns, spread over a dozen loops with none above a sixth.
