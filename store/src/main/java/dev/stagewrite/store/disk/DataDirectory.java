@@ -84,20 +84,29 @@ public final class DataDirectory implements AutoCloseable {
    * reads and deletes working.
    */
   public void requireSpace(long sizeBytes) {
+    long freeBytes = getFreeBytes();
+    if (freeBytes - sizeBytes < reservedBytes) {
+      throw Failures.createDiskFull(
+          "the disk of store node "
+              + nodeIndex
+              + " is full: "
+              + freeBytes
+              + " bytes are free, the write needs "
+              + sizeBytes
+              + " and "
+              + reservedBytes
+              + " are reserved");
+    }
+  }
+
+  /** Returns whether the reserve is free. */
+  public boolean hasSpace() {
+    return getFreeBytes() >= reservedBytes;
+  }
+
+  private long getFreeBytes() {
     try {
-      long freeBytes = fileStore.getUsableSpace();
-      if (freeBytes - sizeBytes < reservedBytes) {
-        throw Failures.createDiskFull(
-            "the disk of store node "
-                + nodeIndex
-                + " is full: "
-                + freeBytes
-                + " bytes are free, the write needs "
-                + sizeBytes
-                + " and "
-                + reservedBytes
-                + " are reserved");
-      }
+      return fileStore.getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

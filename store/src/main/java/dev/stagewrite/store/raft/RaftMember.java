@@ -1,6 +1,7 @@
 package dev.stagewrite.store.raft;
 
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
+import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.peer.Failures;
@@ -59,6 +60,7 @@ public final class RaftMember implements AutoCloseable {
   private final int groupIndex;
   private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
+  private final DataDirectory dataDirectory;
   private final RecoveryGate gate;
   private final GroupStateMachine stateMachine;
   private final RaftServer server;
@@ -72,6 +74,7 @@ public final class RaftMember implements AutoCloseable {
       throws IOException {
     Topology topology = environment.topology();
     this.groupIndex = groupIndex;
+    dataDirectory = environment.directory();
     groupId = RaftGroupId.valueOf(new UUID(1, groupIndex));
     gate = new RecoveryGate(topology.getOtherMembers(groupIndex).size());
     stateMachine = new GroupStateMachine(directory, bodyListener);
@@ -266,7 +269,8 @@ public final class RaftMember implements AutoCloseable {
         last.getIndex(),
         gate.isFenced(),
         division.getInfo().getLeaderId() != null,
-        getLeaderSilenceMillis());
+        getLeaderSilenceMillis(),
+        dataDirectory.hasSpace());
   }
 
   private long getLeaderSilenceMillis() {
@@ -373,6 +377,10 @@ public final class RaftMember implements AutoCloseable {
       throw new IOException(
           "storage failed: " + (failure == null ? "Ratis has stopped" : failure), failure);
     }
+  }
+
+  boolean isLeader() {
+    return division.getInfo().isLeader();
   }
 
   RecoveryGate getGate() {

@@ -26,13 +26,14 @@ public final class Replica implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
   private static final int POLLS_PER_REPORT = 200;
-  private static final int SLOW_POLL_LIMIT = 20;
+
   private final ReplicaEnvironment environment;
   private final int groupIndex;
   private final List<Integer> otherMembers;
   private final BodyListener bodyListener;
   private final Path directory;
   private final CountDownLatch closing = new CountDownLatch(1);
+  private final LeadershipTransfer leadershipTransfer;
   private final Thread thread;
   private volatile @Nullable RaftMember member;
   private volatile String closedReason = "it is starting";
@@ -43,6 +44,7 @@ public final class Replica implements AutoCloseable {
     this.bodyListener = bodyListener;
     otherMembers = environment.topology().getOtherMembers(groupIndex);
     directory = environment.directory().getGroupDirectory(groupIndex).resolve("replica");
+    leadershipTransfer = new LeadershipTransfer(environment, groupIndex);
     thread = new Thread(this::runUntilClosed, "replica-" + groupIndex);
   }
 
@@ -61,6 +63,11 @@ public final class Replica implements AutoCloseable {
             () ->
                 Failures.createUnavailable(
                     "the replica of group " + groupIndex + " is not open: " + closedReason));
+  }
+
+  /** Returns whether this replica, if it leads with a full disk, may yet pass leadership on. */
+  public boolean canTransferLeadership() {
+    return leadershipTransfer.isPossible();
   }
 
   public GroupHealth getHealth() {
@@ -142,21 +149,12 @@ public final class Replica implements AutoCloseable {
 
   private void superviseMember(RaftMember current) throws IOException {
     FailoverTrigger failover = new FailoverTrigger(environment, groupIndex);
-    int slowPollCount = 0;
+
     while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
       current.checkStorage();
       failover.checkLeader(current);
       current.compactLog(environment.settings().snapshotIntervalBytes());
-      // Ratis commits only what the leader's own disk has, so a slow leader stalls its group.
-      slowPollCount = Math.max(0, slowPollCount + (current.isSlowestLeader() ? 1 : -1));
-      if (slowPollCount >= SLOW_POLL_LIMIT) {
-        slowPollCount = 0;
-        LOGGER.warn(
-            "group={} transfers leadership to node {}: the local disk is slow",
-            groupIndex,
-            otherMembers.get(0));
-        current.transferLeadership(otherMembers.get(0));
-      }
+      leadershipTransfer.checkDisk(current);
     }
   }
 

@@ -16,7 +16,8 @@ record ReplicaStatus(
     long lastEntryIndex,
     boolean fenced,
     boolean leaderKnown,
-    long leaderSilenceMillis) {
+    long leaderSilenceMillis,
+    boolean hasSpace) {
   TermIndex toLastEntry() {
     return TermIndex.valueOf(lastEntryTerm, lastEntryIndex);
   }

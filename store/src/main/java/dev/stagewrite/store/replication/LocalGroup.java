@@ -115,12 +115,14 @@ final class LocalGroup implements AutoCloseable {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
     try {
-      environment.directory().requireSpace(content.length);
+      environment.directory().requireSpace(0);
     } catch (StoreException e) {
       // Deletes may use the reserve.
       if (Codec.decodeBytes(content, WriteBatch.class).mutations().stream()
           .anyMatch(mutation -> mutation.entry() != null)) {
-        throw e;
+        throw replica.canTransferLeadership()
+            ? Failures.createUnavailable(String.valueOf(e.getMessage()))
+            : e;
       }
     }
     return member.commitBatch(content);

@@ -9,7 +9,7 @@ class RecoveryGateTest {
   private final RecoveryGate gate = new RecoveryGate(2);
 
   private static ReplicaStatus createStatus(long term, long lastTerm, long lastIndex) {
-    return new ReplicaStatus(term, lastTerm, lastIndex, true, true, 0);
+    return new ReplicaStatus(term, lastTerm, lastIndex, true, true, 0, true);
   }
 
   @Test

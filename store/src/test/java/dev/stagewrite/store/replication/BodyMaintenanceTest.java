@@ -164,6 +164,27 @@ class BodyMaintenanceTest {
   }
 
   @Test
+  void oneFullDiskRefusesNoWrite() throws IOException {
+    cluster.startNodes(1, 2);
+    StorageSettings base = TestCluster.SETTINGS;
+    cluster.settings =
+        new StorageSettings(
+            base.snapshotIntervalBytes(),
+            2,
+            base.deletionDelay(),
+            base.scanInterval(),
+            base.scrubInterval(),
+            Long.MAX_VALUE);
+    cluster.startAll();
+    for (String key : cluster.createKeys("key")) {
+      cluster.putValue(0, key, new byte[1]);
+      cluster.putValue(0, key, VALUE);
+      assertThat(cluster.getValue(0, key)).isEqualTo(VALUE);
+    }
+    assertThat(cluster.isLeader(0, 0)).isFalse();
+  }
+
+  @Test
   void fullDiskRefusesWritesButServesReadsAndDeletes() throws IOException {
     cluster.startAll();
     cluster.putValue(0, "key", VALUE);
