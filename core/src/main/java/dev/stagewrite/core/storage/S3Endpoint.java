@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,20 +33,22 @@ import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
-/** One address of a bucket, with its connections and its recent latency. */
+/** One address of a bucket, with its connections, its clock offset and its recent latency. */
 final class S3Endpoint {
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
   private static final long FAILURE_LATENCY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   final URI bucketUri;
   final HttpHost host;
+  final S3Signer signer;
   final CloseableHttpClient client;
   private final PoolingHttpClientConnectionManager connections;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
   private volatile long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
 
-  S3Endpoint(URI bucketUri, S3Settings settings) {
+  S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
+    signer = new S3Signer(settings, clock);
     this.bucketUri = bucketUri;
     host = new HttpHost(bucketUri.getScheme(), bucketUri.getHost(), bucketUri.getPort());
     // The connection manager's builder would load the JVM's trust store even for plain HTTP.

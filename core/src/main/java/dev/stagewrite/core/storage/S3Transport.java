@@ -45,14 +45,14 @@ final class S3Transport implements AutoCloseable {
   private static final long SLOWNESS_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
   private final S3Settings settings;
-  private final S3Signer signer;
+  private final Clock clock;
   private final RetryPolicy retryPolicy;
   private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
   private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   S3Transport(S3Settings settings, Clock clock) {
     this.settings = settings;
-    signer = new S3Signer(settings, clock);
+    this.clock = clock;
     retryPolicy = RetryPolicy.ofTimeout(settings.retryTimeout());
   }
 
@@ -74,7 +74,7 @@ final class S3Transport implements AutoCloseable {
         settings.endpoints().isEmpty()
             ? Stream.of(resolveAwsEndpoint(bucket, settings.region()))
             : settings.endpoints().stream().map(endpoint -> URI.create(endpoint + "/" + bucket));
-    return bucketUris.map(uri -> new S3Endpoint(uri, settings)).toList();
+    return bucketUris.map(uri -> new S3Endpoint(uri, settings, clock)).toList();
   }
 
   static URI resolveAwsEndpoint(String bucket, String region) {
@@ -113,8 +113,8 @@ final class S3Transport implements AutoCloseable {
 
   private <T> Optional<T> sendAttempt(
       S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, AtomicInteger timeoutCount) {
-    Instant signedAt = signer.getStoreTime();
-    HttpUriRequestBase request = signer.signCall(call, endpoint.bucketUri, signedAt);
+    Instant signedAt = endpoint.signer.getStoreTime();
+    HttpUriRequestBase request = endpoint.signer.signCall(call, endpoint.bucketUri, signedAt);
     // A first timeout can be an election behind a healthy node, and the retry can reach the paused
     // one.
     int timeoutsPerDoubling = settings.endpoints().size() > 1 ? 2 : 1;
@@ -153,7 +153,8 @@ final class S3Transport implements AutoCloseable {
               if (response.getCode() / 100 == 2) {
                 return Optional.of(reader.readResponse(response, body));
               }
-              checkRefusal(call, response, body.readNBytes(MAXIMUM_ERROR_BYTES), signedAt);
+              checkRefusal(
+                  endpoint.signer, call, response, body.readNBytes(MAXIMUM_ERROR_BYTES), signedAt);
               return Optional.empty();
             } finally {
               timer.resumeTimeout();
@@ -208,7 +209,7 @@ final class S3Transport implements AutoCloseable {
 
   /** Throws unless the error response has a status that the call expects. */
   private void checkRefusal(
-      S3Call call, ClassicHttpResponse response, byte[] body, Instant signedAt) {
+      S3Signer signer, S3Call call, ClassicHttpResponse response, byte[] body, Instant signedAt) {
     int status = response.getCode();
     S3Xml.ErrorDocument error = S3Xml.parseError(body);
     if (error.code().equals("NoSuchBucket")) {
