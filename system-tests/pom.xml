@@ -22,6 +22,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Iceberg Java as an independent reader. Its Parquet reader needs Hadoop. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
