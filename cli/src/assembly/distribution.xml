@@ -28,6 +28,9 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>examples/java-api/pom.xml</include>
+        <include>examples/java-api/src/**</include>
       </includes>
     </fileSet>
   </fileSets>

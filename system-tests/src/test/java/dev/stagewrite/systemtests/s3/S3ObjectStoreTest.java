@@ -1,8 +1,8 @@
 package dev.stagewrite.systemtests.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
@@ -319,6 +319,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void servesPythonClients() throws Exception {
+    String python = System.getenv("STAGEWRITE_PYTHON");
+    assumeTrue(python != null, "STAGEWRITE_PYTHON is not set; run bin/test");
     Path certificate = directory.resolve(root.getName() + ".pem");
     URI tlsEndpoint = openTlsPort(certificate);
     Path script =
@@ -327,9 +329,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             "system-tests/src/test/python/check_s3_clients.py");
     ProcessBuilder builder =
         new ProcessBuilder(
-                requireNonNull(
-                    System.getenv("STAGEWRITE_PYTHON"),
-                    "STAGEWRITE_PYTHON is not set; run bin/test"),
+                python,
                 script.toString(),
                 port.endpoint().toString(),
                 tlsEndpoint.toString(),
