@@ -82,17 +82,20 @@ public final class InputSplitter {
               .boxed()
               .toList();
     }
-    long partBytes = file.sizeBytes() / partCount;
+    long partBytes = Math.max(1, file.sizeBytes() / partCount);
     List<InputFile> parts = new ArrayList<>();
     long start = 0;
+    long previousPartIndex = offsets.size() < 2 ? 0 : offsets.get(1) / 2 / partBytes;
     for (int index = 1; index < offsets.size(); index++) {
       long offset = offsets.get(index);
       long end = index + 1 < offsets.size() ? offsets.get(index + 1) : file.sizeBytes();
-      // A row group joins the part that holds its middle.
-      if (offset > start && offset < file.sizeBytes() && (offset + end) / 2 - start > partBytes) {
+      // A row group joins the part that holds its middle, so a short last one is never alone.
+      long partIndex = Math.min((offset + end) / 2 / partBytes, partCount - 1);
+      if (offset > start && offset < file.sizeBytes() && partIndex > previousPartIndex) {
         parts.add(file.withByteRange(start, offset - start));
         start = offset;
       }
+      previousPartIndex = partIndex;
     }
     parts.add(file.withByteRange(start, file.sizeBytes() - start));
     return parts;

@@ -40,6 +40,7 @@ final class BatchPlanner {
   private final PinnedInput input;
   private final int slotCount;
   private final long batchSizeBytes;
+  private final boolean isSizeAutomatic;
 
   BatchPlanner(
       Environment environment,
@@ -51,6 +52,7 @@ final class BatchPlanner {
     this.engine = engine;
     this.input = input;
     this.slotCount = slotCount;
+    this.isSizeAutomatic = batchSizeBytes == null;
     this.batchSizeBytes =
         batchSizeBytes != null
             ? batchSizeBytes
@@ -63,7 +65,10 @@ final class BatchPlanner {
     List<BatchInput> batches =
         analysis.queryClass() == QueryClass.GLOBAL
             ? List.of(BatchInput.of(input.files()))
-            : toBatches(InputSplitter.splitFiles(input.files(), batchSizeBytes));
+            : toBatches(
+                isSizeAutomatic && analysis.queryClass() != QueryClass.KEY_LOCAL
+                    ? BatchSizer.splitWithSmallTail(input.files(), batchSizeBytes, slotCount)
+                    : InputSplitter.splitFiles(input.files(), batchSizeBytes));
     if (analysis.queryClass() != QueryClass.KEY_LOCAL || batches.size() == 1) {
       return new Division(
           batches.size() == 1 ? "one batch" : "batches of row groups", keyColumns, batches, null);

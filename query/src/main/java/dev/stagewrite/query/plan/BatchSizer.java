@@ -2,6 +2,7 @@ package dev.stagewrite.query.plan;
 
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -22,7 +23,37 @@ final class BatchSizer {
 
   private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
 
+  /** The batch size of a job's last round. A smaller one would rarely cut a row group. */
+  private static final long TAIL_BATCH_BYTES = LARGE_BATCH_BYTES / 4;
+
   private BatchSizer() {}
+
+  /**
+   * Splits {@code files} into batches of {@code batchSizeBytes}, and those of the last round into
+   * smaller ones. Slots then finish together although replays and uneven batches have shifted them,
+   * and the last upload is short (journal/main-job-pipeline.md).
+   */
+  static List<List<InputFile>> splitWithSmallTail(
+      List<InputFile> files, long batchSizeBytes, int slotCount) {
+    List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
+    int tailStart = files.size();
+    long remainingBytes = batchSizeBytes * slotCount;
+    while (tailStart > 0 && remainingBytes > files.get(tailStart - 1).getReadSizeBytes() / 2) {
+      tailStart--;
+      remainingBytes -= files.get(tailStart).getReadSizeBytes();
+    }
+    if (batchSizeBytes < 2 * TAIL_BATCH_BYTES
+        || tailStart == 0
+        || tailStart == files.size()
+        || evenBatches.size() > (long) MAXIMUM_SIMULATED_ROUND_COUNT * slotCount) {
+      return evenBatches;
+    }
+    List<List<InputFile>> batches =
+        new ArrayList<>(InputSplitter.splitFiles(files.subList(0, tailStart), batchSizeBytes));
+    batches.addAll(
+        InputSplitter.splitFiles(files.subList(tailStart, files.size()), TAIL_BATCH_BYTES));
+    return batches;
+  }
 
   /**
    * Returns the size, among a few near the usual one, with which {@code slotCount} slots finish

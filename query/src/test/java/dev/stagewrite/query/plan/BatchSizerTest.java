@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchSizerTest {
   @ParameterizedTest
@@ -39,6 +42,43 @@ class BatchSizerTest {
         InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, slotCount));
     assertThat((double) BatchSizer.estimateDuration(batches, slotCount))
         .isLessThan(1.35 * BatchInput.of(files).sumSizeBytes() / slotCount);
+  }
+
+  @Test
+  void smallTailAbsorbsRepeatedBatches() {
+    List<InputFile> files = createFilesWithShortLastRowGroup(32);
+    List<List<InputFile>> batches =
+        BatchSizer.splitWithSmallTail(files, BatchSizer.chooseBatchSize(files, 8), 8);
+    assertThat(batches).hasSize(24 + 8 * 4);
+    assertThat(batches.stream().mapToLong(batch -> BatchInput.of(batch).sumSizeBytes()).sum())
+        .isEqualTo(BatchInput.of(files).sumSizeBytes());
+
+    List<List<InputFile>> attempts = new ArrayList<>(batches);
+    attempts.add(0, batches.get(0));
+    assertThat(BatchSizer.estimateDuration(attempts, 8)).isLessThan(750_000_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 400})
+  void jobOfOneOrManyRoundsKeepsEvenBatches(int fileCount) {
+    assertThat(
+            BatchSizer.splitWithSmallTail(
+                createFilesWithShortLastRowGroup(fileCount), 160_000_000, 8))
+        .hasSize(fileCount);
+  }
+
+  private static List<InputFile> createFilesWithShortLastRowGroup(int fileCount) {
+    return Collections.nCopies(
+        fileCount,
+        new InputFile(
+            Location.parse("s3://warehouse/input.parquet"),
+            160_000_000,
+            null,
+            Map.of(),
+            null,
+            null,
+            List.of(4L, 39_000_000L, 78_000_000L, 117_000_000L, 156_000_000L),
+            null));
   }
 
   @Test
