@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param limit the maximum number of concurrent tasks of one call
  */
 public record Parallelism(Executor executor, int limit) {
+  /**
+   * DuckDB recurses on the caller's stack, and a deeply nested query crashes the process on the
+   * JVM's default of 1 MiB. Only the pages in use take memory.
+   */
+  public static final long STACK_SIZE_BYTES = 16 << 20;
+
   /** Runs every task in the calling thread, in order. */
   public static final Parallelism SEQUENTIAL = new Parallelism(Runnable::run, 1);
 
@@ -34,7 +40,8 @@ public record Parallelism(Executor executor, int limit) {
   public static ThreadFactory createThreadFactory(String prefix) {
     AtomicInteger threadCount = new AtomicInteger();
     return task -> {
-      Thread thread = new Thread(task, prefix + "-" + threadCount.incrementAndGet());
+      Thread thread =
+          new Thread(null, task, prefix + "-" + threadCount.incrementAndGet(), STACK_SIZE_BYTES);
       thread.setDaemon(true);
       return thread;
     };

@@ -46,6 +46,7 @@ final class IsolatedBatch implements AutoCloseable {
       command.addAll(
           List.of(
               "-Xmx" + Runtime.getRuntime().maxMemory(),
+              "-Xss" + Parallelism.STACK_SIZE_BYTES,
               "-XX:+UseSerialGC",
               "-XX:-CreateCoredumpOnCrash",
               "-XX:ErrorFile=" + directory.resolve("crash.log"),
