@@ -54,7 +54,8 @@ final class S3Endpoint {
     // The connection manager's builder would load the JVM's trust store even for plain HTTP.
     TlsSocketStrategy tls =
         bucketUri.getScheme().equals("https")
-            ? new DefaultClientTlsStrategy(createTlsContext(settings.trustedCertificates()))
+            ? new DefaultClientTlsStrategy(
+                createTlsContext(settings.findTrustedCertificates(bucketUri)))
             : null;
     connections =
         new PoolingHttpClientConnectionManager(

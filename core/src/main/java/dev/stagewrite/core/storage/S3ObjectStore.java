@@ -264,6 +264,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 Location.of(prefix.getBucket(), S3Xml.getKey(page, upload, "Key")),
                 S3Xml.getText(upload, "UploadId")));
       }
+      if (isTruncated(page) && S3Xml.getText(page, "NextKeyMarker").isEmpty()) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE,
+            "A truncated listing of the uploads below %s has no NextKeyMarker",
+            prefix);
+      }
       call.setParameter("key-marker", S3Xml.getKey(page, page, "NextKeyMarker"))
           .setParameter("upload-id-marker", S3Xml.getText(page, "NextUploadIdMarker"));
     } while (isTruncated(page));
@@ -281,8 +287,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public Duration getListingStaleness(Location prefix) {
-    if (settings.endpoints().stream()
-        .allMatch(endpoint -> endpoint.getHost().matches("(.+\\.)?s3[.-].*amazonaws\\.com"))) {
+    if (settings.endpoints().stream().allMatch(S3Settings::isAws)) {
       return Duration.ZERO;
     }
     return transport

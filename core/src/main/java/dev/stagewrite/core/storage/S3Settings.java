@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -36,6 +37,11 @@ public record S3Settings(
     Duration stallTimeout,
     Duration retryTimeout,
     long maximumPutBytes) {
+  private static final Pattern AWS_HOST =
+      Pattern.compile(
+          "(?!.*\\.elb\\.(?:[^.]+\\.)?amazonaws)(.+\\.)?s3[.-].*(?<=\\.)amazonaws\\.com(\\.cn)?");
+  private static final int MAXIMUM_PORT = 65_535;
+
   /** The header with which the store verifies an upload. */
   public enum UploadChecksum {
     CRC32C,
@@ -82,6 +88,22 @@ public record S3Settings(
         4L << 30);
   }
 
+  /**
+   * Returns whether AWS itself serves {@code endpoint}. A user's load balancer also has a name
+   * under amazonaws.com.
+   */
+  static boolean isAws(URI endpoint) {
+    return AWS_HOST.matcher(endpoint.getHost()).matches();
+  }
+
+  /**
+   * Returns null for the JVM's trust store: the authority of a cluster's own ports does not sign
+   * the certificates of AWS.
+   */
+  @Nullable Path findTrustedCertificates(URI endpoint) {
+    return isAws(endpoint) ? null : trustedCertificates;
+  }
+
   /** Returns these settings with another limit on the size of one PUT. */
   public S3Settings withMaximumPutBytes(long sizeBytes) {
     return new S3Settings(
@@ -112,7 +134,9 @@ public record S3Settings(
   private static URI parseEndpoint(String text) {
     try {
       URI endpoint = URI.create(text.replaceFirst("/+$", ""));
-      if (endpoint.getHost() == null || !String.valueOf(endpoint.getScheme()).matches("https?")) {
+      if (endpoint.getHost() == null
+          || endpoint.getPort() > MAXIMUM_PORT
+          || !String.valueOf(endpoint.getScheme()).matches("https?")) {
         throw new IllegalArgumentException("expected http://HOST[:PORT] or https://HOST[:PORT]");
       }
       return endpoint;

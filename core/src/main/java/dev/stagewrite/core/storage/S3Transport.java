@@ -17,7 +17,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
@@ -44,6 +48,20 @@ final class S3Transport implements AutoCloseable {
   private static final int SLOWNESS_FACTOR = 4;
   private static final long SLOWNESS_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
+
+  /** Transient errors that S3 reports with status 400. */
+  private static final Set<String> RETRYABLE_ERROR_CODES =
+      Set.of(
+          "RequestTimeout",
+          "RequestTimeoutException",
+          "PriorRequestNotComplete",
+          "Throttling",
+          "ThrottlingException",
+          "KMS.ThrottlingException",
+          "RequestLimitExceeded",
+          "RequestThrottled",
+          "SlowDown");
+
   private final S3Settings settings;
   private final Clock clock;
   private final RetryPolicy retryPolicy;
@@ -78,11 +96,23 @@ final class S3Transport implements AutoCloseable {
   }
 
   static URI resolveAwsEndpoint(String bucket, String region) {
-    return S3EndpointProvider.defaultProvider()
-        .resolveEndpoint(parameters -> parameters.bucket(bucket).region(Region.of(region)))
-        .join()
-        .endpointUrl()
-        .toUri();
+    try {
+      return S3EndpointProvider.defaultProvider()
+          .resolveEndpoint(parameters -> parameters.bucket(bucket).region(Region.of(region)))
+          .join()
+          .endpointUrl()
+          .toUri();
+    } catch (CompletionException | SdkException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "AWS has no endpoint for bucket '"
+              + bucket
+              + "' and AWS_REGION='"
+              + region
+              + "': "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+          e);
+    }
   }
 
   /**
@@ -231,7 +261,7 @@ final class S3Transport implements AutoCloseable {
             || status == 409
             || status == 429
             || (status >= 500 && status != 501 && status != 507)
-            || error.code().equals("RequestTimeout");
+            || RETRYABLE_ERROR_CODES.contains(error.code());
     Header region = response.getFirstHeader("x-amz-bucket-region");
     String advice = "";
     if (region != null && !region.getValue().equals(settings.region())) {

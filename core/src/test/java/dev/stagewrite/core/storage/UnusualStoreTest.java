@@ -10,6 +10,7 @@ import dev.stagewrite.core.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.auth.credentials.internal.WebIdentityCredentialsUtils;
 
 /** The S3 client against a stub that deviates from S3 in the ways that other stores do. */
 class UnusualStoreTest {
@@ -201,5 +203,56 @@ class UnusualStoreTest {
         .hasToString("https://plain.s3.eu-west-1.amazonaws.com");
     assertThat(S3Transport.resolveAwsEndpoint("with.dot", "eu-west-1"))
         .hasToString("https://s3.eu-west-1.amazonaws.com/with.dot");
+  }
+
+  @Test
+  void retriesThrottlingWithStatus400() {
+    Iterator<String> responses =
+        List.of(
+                "400 <Error><Code>KMS.ThrottlingException</Code></Error>",
+                "400 <Error><Code>PriorRequestNotComplete</Code></Error>",
+                "200 content")
+            .iterator();
+    responder = exchange -> responses.next();
+    assertThat(createStore().readObject(OBJECT)).asString(UTF_8).isEqualTo("content");
+  }
+
+  @Test
+  void refusesTruncatedUploadListingWithoutMarker() {
+    responder =
+        exchange ->
+            "200 <ListMultipartUploadsResult><IsTruncated>true</IsTruncated></ListMultipartUploadsResult>";
+    assertFailure(
+        ErrorCode.FAILURE, "NextKeyMarker", () -> createStore().listIncompleteUploads(OBJECT));
+  }
+
+  /** Compares names only; no request is sent. */
+  @Test
+  void trustsPublicAuthoritiesForAwsOnly() {
+    variables.put("STAGEWRITE_TLS_CA", "cluster.pem");
+    S3Settings settings = S3Settings.fromVariables(variables);
+    for (String region : List.of("us-east-1", "cn-north-1")) {
+      assertThat(settings.findTrustedCertificates(S3Transport.resolveAwsEndpoint("plain", region)))
+          .isNull();
+    }
+    for (String host :
+        List.of(
+            "store.internal",
+            "s3-store-1.us-east-1.elb.amazonaws.com",
+            "s3-store-1.elb.us-east-1.amazonaws.com",
+            "s3.notamazonaws.com")) {
+      assertThat(settings.findTrustedCertificates(URI.create("https://" + host)))
+          .hasToString("cluster.pem");
+    }
+    assertFailure(
+        ErrorCode.INVALID_INPUT,
+        "AWS_REGION",
+        () -> S3Transport.resolveAwsEndpoint("plain", "eu west"));
+  }
+
+  /** Loads the class by which the SDK's chain detects the module; no request is sent. */
+  @Test
+  void includesTheModuleForWebIdentities() {
+    assertThat(WebIdentityCredentialsUtils.factory()).isNotNull();
   }
 }
