@@ -87,6 +87,36 @@ public final class BoundQuery {
     } catch (UnknownPlanException e) {
       findings.markUnknown(String.valueOf(e.getMessage()));
     }
+    if (findings.hasUnreadColumns()) {
+      addScannedColumns(findings);
+    }
     return findings.toAnalysis();
+  }
+
+  /**
+   * Adds the columns that DuckDB's optimizer keeps. A batch sees NULL for a column that is not
+   * read, so two independent analyses must agree that it is unused.
+   */
+  private void addScannedColumns(Findings findings) {
+    JsonNode optimizedPlan;
+    // The tables are empty, so their statistics would remove scans.
+    engine.execute("SET disabled_optimizers = 'statistics_propagation,empty_result_pullup'");
+    try {
+      optimizedPlan =
+          PlanJson.serializeSql(
+              engine, "json_serialize_plan", statement.sql(), ", optimize := true");
+    } finally {
+      engine.execute("SET disabled_optimizers = ''");
+    }
+    if (optimizedPlan.path("error").asBoolean()) {
+      findings.useAllColumns();
+      return;
+    }
+    for (JsonNode node : PlanJson.listObjects(optimizedPlan)) {
+      String tableName = PlanJson.getTableName(node);
+      if (scannedInputs.containsKey(tableName)) {
+        findings.useColumns(tableName, PlanJson.listColumnIndexes(node));
+      }
+    }
   }
 }

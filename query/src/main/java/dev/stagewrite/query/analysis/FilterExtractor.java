@@ -93,10 +93,11 @@ final class FilterExtractor {
         return;
       }
       // The binder has cast each constant to the column's type. A constant that fails or is NULL
-      // prunes nothing.
+      // prunes nothing. Neither does one that its text does not restore: the text of a TIMESTAMPTZ
+      // omits the seconds of an offset.
       values =
           engine.query(
-              "SELECT unnest(TRY([%s]::%s[]::VARCHAR[]))"
+              "SELECT CASE WHEN TRY_CAST(v::VARCHAR AS %2$s) = v THEN v::VARCHAR END FROM (SELECT unnest(TRY([%1$s]::%2$s[])) AS v)"
                   .formatted(constants.get(), columnType.get()),
               row -> row.getString(1));
       if (values.isEmpty() || values.contains(null)) {

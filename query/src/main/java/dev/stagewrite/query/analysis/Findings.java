@@ -129,6 +129,25 @@ final class Findings {
   void markUnknown(String construct) {
     markGlobal(construct);
     filtersOfScans.clear();
+    useAllColumns();
+  }
+
+  boolean hasUnreadColumns() {
+    return inputs.entrySet().stream()
+        .anyMatch(
+            input ->
+                requireNonNull(columnsRead.get(input.getKey())).size() < input.getValue().size());
+  }
+
+  /** Records that the columns of {@code input} at {@code indexes} are read, except virtual ones. */
+  void useColumns(String input, List<Integer> indexes) {
+    List<Column> columns = requireNonNull(inputs.get(input));
+    indexes.stream()
+        .filter(index -> index >= 0 && index < columns.size())
+        .forEach(index -> requireNonNull(columnsRead.get(input)).add(columns.get(index).name()));
+  }
+
+  void useAllColumns() {
     inputs.forEach(
         (name, columns) ->
             columnsRead.put(

@@ -71,6 +71,15 @@ final class PlanJson {
         : "";
   }
 
+  /** Returns the indexes of the columns that a scan reads; that of a virtual column is -1. */
+  static List<Integer> listColumnIndexes(JsonNode scan) {
+    return scan.path("column_indexes")
+        .valueStream()
+        .map(column -> column.path("index"))
+        .map(index -> index.canConvertToInt() ? index.asInt() : -1)
+        .toList();
+  }
+
   static List<JsonNode> listElements(JsonNode array) {
     return array.valueStream().toList();
   }

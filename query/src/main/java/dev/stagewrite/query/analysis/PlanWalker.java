@@ -94,14 +94,7 @@ final class PlanWalker {
   private Relation visitScan(JsonNode operator) {
     String tableName = PlanJson.getTableName(operator);
     if (!tableName.isEmpty()) {
-      return findings.addScan(
-          tableName,
-          operator
-              .path("column_indexes")
-              .valueStream()
-              .map(column -> column.path("index"))
-              .map(index -> index.canConvertToInt() ? index.asInt() : -1)
-              .toList());
+      return findings.addScan(tableName, PlanJson.listColumnIndexes(operator));
     }
     // DuckDB leaves the references below a table function unresolved, so its arguments may come
     // only from correlated columns.

@@ -93,7 +93,7 @@ public final class Engine implements AutoCloseable {
               + Sql.quoteLiteral(settings.timeZone())
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
-              + "; SET allowed_configs = ['delim_join_as_cte']; SET enable_external_access = false; SET lock_configuration = true");
+              + "; SET allowed_configs = ['delim_join_as_cte', 'disabled_optimizers']; SET enable_external_access = false; SET lock_configuration = true");
     } catch (StagewriteException e) {
       close();
       throw e;

@@ -32,8 +32,8 @@ final class InputViews {
 
   /**
    * Creates or replaces a view of the rows of {@code rowsSql} with all columns of {@code input}.
-   * Those outside {@code columnsRead} are NULL: the result does not depend on them, but DuckDB may
-   * still evaluate them, for example in a CTE that has two references.
+   * Those outside {@code columnsRead} are NULL: the analyzer and DuckDB's optimizer both found them
+   * unused.
    */
   static void createView(
       Engine engine, PinnedInput input, Set<String> columnsRead, String rowsSql) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -226,5 +228,28 @@ class QueryJobTest {
                 Map.of("ids", List.of(table))));
     fixture.runJob(countJob, 1);
     fixture.assertSameRows(countJob.getTable(), "SELECT 3000");
+  }
+
+  @Test
+  void keepsRowsOfAFilterWhoseZoneOffsetHasSeconds() {
+    fixture.addInput(
+        "old",
+        "SELECT v % 2 AS k, TIMESTAMPTZ '1971-01-01 00:00:00+00' AS t FROM range(10) t(v)",
+        2);
+    fixture.runAndCompare(
+        fixture
+            .createRequest(
+                "SELECT k, count(*) AS n FROM old WHERE t = '1971-01-01 00:00:00+00' GROUP BY k")
+            .withTimeZone("Africa/Monrovia"),
+        1);
+  }
+
+  @Test
+  void plansDeeplyNestedQueryOnTheProductsThreads() throws Exception {
+    QueryRequest request = fixture.createRequest("SELECT k" + " + k".repeat(900) + " AS n FROM r");
+    FutureTask<QueryExplanation> task =
+        new FutureTask<>(() -> new QueryPlanner(fixture.getEnvironment()).explainQuery(request));
+    Parallelism.createThreadFactory("deep-query").newThread(task).start();
+    assertThat(task.get().queryClass()).isEqualTo(QueryClass.ROW_LOCAL);
   }
 }
