@@ -5,14 +5,17 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.csv.CsvParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -38,11 +41,18 @@ final class CsvSource implements InputSource {
           name, sizeBytes, SIZE_LIMIT_BYTES);
     }
     Path path = engine.getDirectory().resolve("converted.parquet");
+    Path copyPath = engine.getDirectory().resolve("fetched.csv");
     try (CsvParser parser = new CsvParser(engine)) {
       for (ObjectInfo file : files) {
-        parser.addFile(
-            file.location(),
-            store.readBytes(file.location(), file.etag(), 0, (int) file.sizeBytes()));
+        try (FileChannel channel =
+            FileChannel.open(
+                copyPath,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE)) {
+          store.readRange(file.location(), file.etag(), 0, file.sizeBytes(), RangeSink.of(channel));
+        }
+        parser.addFile(file.location(), copyPath);
       }
       String sql = parser.formatTypedSelect(name);
       engine.execute(
@@ -70,6 +80,7 @@ final class CsvSource implements InputSource {
       throw new UncheckedIOException(e);
     } finally {
       Engine.deleteRecursively(path);
+      Engine.deleteRecursively(copyPath);
     }
   }
 

@@ -85,4 +85,35 @@ class CsvInputTest extends InputTestBase {
     fixture.writeFile("rates.csv", "port\nMalmö\n".getBytes(StandardCharsets.ISO_8859_1));
     assertInvalid(() -> fixture.openInput("rates.csv"), "UTF-8");
   }
+
+  @Test
+  void neverTakesADataRowForTheHeader() {
+    assertInvalid(() -> openCsv(",name\n0,foo\n1,bar\n"), "[0, foo]", "named column");
+    assertInvalid(() -> openCsv("name\nfoo\nbar\nSmith; John\nx; y\n"), "[Smith, John]", "title");
+    assertInvalid(() -> openCsv("name\nSmith, John\n"), "[Smith, John]", "title");
+    assertInvalid(() -> openCsv("# of items,name\nthree,foo\nfour,bar\n"), "comment");
+    assertInvalid(() -> openCsv("1,foo\n2,bar\n"), "add a header");
+    assertInvalid(() -> openCsv("2027-01-13,foo\n2027-01-14,bar\n"), "add a header");
+    assertThat(
+            fixture.readRows(
+                openCsv("# exported today, by hand\nregion,2026,2027\nnorth,1,2\n")
+                    .pinInput(List.of())))
+        .containsExactly("north|1|2");
+  }
+
+  @Test
+  void keepsNumbersThatADoubleWouldChange() {
+    assertThat(openCsv("huge,long,usual\n1e+999,1." + "1".repeat(40) + ",1.5e-3\n").getColumns())
+        .extracting(Column::type)
+        .containsExactly("VARCHAR", "VARCHAR", "DOUBLE");
+  }
+
+  @Test
+  void refusesUtf16AndInputPastTheLimits() throws IOException {
+    assertInvalid(() -> openCsv(",".repeat(200_000)), "200001 columns");
+    assertInvalid(
+        () -> openCsv("a,b\n1," + "x".repeat(3_000_000)), "rates.csv", "Maximum line size");
+    fixture.writeFile("rates.csv", "a,b\n1,2\n".getBytes(StandardCharsets.UTF_16LE));
+    assertInvalid(() -> fixture.openInput("rates.csv"), "UTF-8");
+  }
 }

@@ -41,7 +41,12 @@ final class CsvColumn {
     }
     return findNumber(hasCommaDelimiter)
         .or(() -> findCast("(?i)true|false", text, "BOOLEAN"))
-        .or(() -> findCast("-?(0|[1-9][0-9]{0,14})(\\.[0-9]+)?([eE][-+][0-9]+)?", text, "DOUBLE"))
+        .or(
+            () ->
+                findCast(
+                    "-?(0|[1-9][0-9]{0,14})(\\.[0-9]{1,20})?([eE][-+]0?[0-9]{1,2})?",
+                    text,
+                    "DOUBLE"))
         .or(() -> findCast("[0-9]{4}[-/][0-9]{1,2}[-/][0-9]{1,2}", text, "DATE"))
         .or(() -> findCast(TIME + "?", text, "TIMESTAMP"))
         .or(() -> findCast(TIME + "(Z|[-+][0-9]{2}(:?[0-9]{2})?)", text, "TIMESTAMPTZ"))

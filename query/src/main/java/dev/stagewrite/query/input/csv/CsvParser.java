@@ -1,7 +1,5 @@
 package dev.stagewrite.query.input.csv;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -9,7 +7,6 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +34,8 @@ public final class CsvParser implements AutoCloseable {
   /** In order of precedence: a comma is also a decimal separator. */
   private static final String DELIMITERS = "\t;|,";
 
-  private static final int SAMPLE_BYTES = 256 << 10;
+  private static final int MAXIMUM_COLUMN_COUNT = 2000;
+  private static final int MAXIMUM_MESSAGE_LENGTH = 2000;
   private static final int SAMPLE_ROW_COUNT = 100;
   private static final int SPARE_COLUMN_COUNT = 8;
 
@@ -45,52 +43,51 @@ public final class CsvParser implements AutoCloseable {
   private List<String> columnNames = List.of();
   private boolean hasCommaDelimiter = true;
 
-  private record Row(long index, List<String> cells) {
-    long countValues() {
-      return cells.stream().filter(cell -> !cell.isEmpty()).count();
-    }
-  }
-
   public CsvParser(Engine engine) {
     this.engine = engine;
   }
 
-  /** Adds the rows of a UTF-8 file. All files must have the same column names. */
-  public void addFile(Location location, byte[] content) throws IOException {
+  /**
+   * Adds the rows of {@code copyPath}, a local copy of a UTF-8 file. All files must have the same
+   * column names.
+   */
+  public void addFile(Location location, Path copyPath) throws IOException {
     Path path = engine.getDirectory().resolve("input.csv");
     try {
-      String text =
-          UTF_8
-              .newDecoder()
-              .decode(ByteBuffer.wrap(content))
-              .toString()
-              .replace("\r\n", "\n")
-              .replace('\r', '\n');
-      Files.writeString(path, text);
+
       loadCells(
           path,
-          text.substring(0, Math.min(text.length(), SAMPLE_BYTES))
+          CsvText.normalizeLines(copyPath, path)
               .replaceAll("\"[^\"]*+\"", "_")
               .lines()
               .filter(line -> !line.isBlank())
               .limit(SAMPLE_ROW_COUNT)
               .toList());
-      addRows(findHeader());
+      addRows(CsvRow.findHeader(queryRows("true", SAMPLE_ROW_COUNT)));
     } catch (CharacterCodingException e) {
       throw StagewriteException.ofInvalidInput(
           "Cannot read %s as CSV: it is not UTF-8; save it as CSV UTF-8", location);
     } catch (StagewriteException e) {
-      // DuckDB's advice names reader options, which a user cannot set here.
+
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT,
-          "Cannot read "
-              + location
-              + " as CSV: "
-              + String.valueOf(e.getMessage()).split("\\s*Possible (fix|Solution)", 2)[0],
+          "Cannot read " + location + " as CSV: " + shortenMessage(String.valueOf(e.getMessage())),
           e);
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  /**
+   * Removes DuckDB's advice, which names reader options that a user cannot set, and the middle of a
+   * long row.
+   */
+  private static String shortenMessage(String message) {
+    String text = message.split("Possible (fix|Solution)", 2)[0].strip();
+    int keptLength = MAXIMUM_MESSAGE_LENGTH / 2;
+    return text.length() <= MAXIMUM_MESSAGE_LENGTH
+        ? text
+        : text.substring(0, keptLength) + "..." + text.substring(text.length() - keptLength);
   }
 
   /**
@@ -112,6 +109,10 @@ public final class CsvParser implements AutoCloseable {
             .mapToInt(line -> line.split(Pattern.quote(delimiter), -1).length)
             .max()
             .orElse(1);
+    if (width > MAXIMUM_COLUMN_COUNT) {
+      throw StagewriteException.ofInvalidInput(
+          "it has %d columns; the limit is %d", width, MAXIMUM_COLUMN_COUNT);
+    }
     hasCommaDelimiter &= delimiter.equals(",") || width == 1;
     engine.execute(
         "CREATE OR REPLACE TEMP TABLE "
@@ -128,25 +129,7 @@ public final class CsvParser implements AutoCloseable {
             + "))");
   }
 
-  /** Skips empty rows and titles, which have one value where the table has several. */
-  private Row findHeader() {
-    List<Row> rows = queryRows("true", SAMPLE_ROW_COUNT);
-    Row header =
-        rows.stream()
-            .filter(row -> row.countValues() > 1 && !row.cells().get(0).startsWith("# "))
-            .findFirst()
-            .or(() -> rows.stream().findFirst())
-            .orElseThrow(() -> StagewriteException.ofInvalidInput("it has no header row"));
-    if (header.cells().stream()
-            .anyMatch(cell -> cell.matches("-?[0-9]+[.,][0-9]+|[0-9]{4}-[0-9]{2}-[0-9]{2} .*"))
-        || header.cells().stream().allMatch(cell -> cell.matches("[-0-9.,]*"))) {
-      throw StagewriteException.ofInvalidInput(
-          "its first row %s holds values; add a header row with column names", header.cells());
-    }
-    return header;
-  }
-
-  private List<Row> queryRows(String condition, int limit) {
+  private List<CsvRow> queryRows(String condition, int limit) {
     return engine.query(
         "SELECT rowid, cells FROM "
             + RAW_TABLE
@@ -155,14 +138,14 @@ public final class CsvParser implements AutoCloseable {
             + ") ORDER BY rowid LIMIT "
             + limit,
         row ->
-            new Row(
+            new CsvRow(
                 row.getLong(1),
                 Arrays.stream((Object[]) row.getArray(2).getArray())
                     .map(String::valueOf)
                     .toList()));
   }
 
-  private void addRows(Row header) {
+  private void addRows(CsvRow header) {
     Map<String, Integer> positions = new LinkedHashMap<>();
     Set<String> foldedNames = new HashSet<>();
     for (int index = 0; index < header.cells().size(); index++) {
@@ -175,7 +158,7 @@ public final class CsvParser implements AutoCloseable {
       }
     }
     String isDataRow = "rowid > " + header.index();
-    for (Row row :
+    for (CsvRow row :
         queryRows(
             isDataRow
                 + " AND (len(cells) < "
