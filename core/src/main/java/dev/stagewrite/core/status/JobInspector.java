@@ -75,14 +75,7 @@ public final class JobInspector {
    * job.
    */
   public List<JobSummary> listJobs() {
-    Set<String> jobIds = new TreeSet<>();
-    table
-        .getStore()
-        .forEachPage(
-            table.getLayout().getStatesPrefix(),
-            ObjectStore.Depth.CHILDREN,
-            page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
-    Map<String, JobState> states = JobStateMachine.findStates(table, jobIds);
+    Map<String, JobState> states = listStates();
     Optional<TableHead> head = table.findHead();
     return states.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().openedAtMillis()))
@@ -153,5 +146,17 @@ public final class JobInspector {
             ? null
             : Committer.formatIndexes(progress.missingIndexes()),
         state.abortReason());
+  }
+
+  /** Returns the stored state of each job by its id. A stale listing may omit recent jobs. */
+  public Map<String, JobState> listStates() {
+    Set<String> jobIds = new TreeSet<>();
+    table
+        .getStore()
+        .forEachPage(
+            table.getLayout().getStatesPrefix(),
+            ObjectStore.Depth.CHILDREN,
+            page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
+    return JobStateMachine.findStates(table, jobIds);
   }
 }

@@ -21,4 +21,9 @@ public final class Sql {
   public static String quoteList(List<?> items) {
     return items.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", ", "[", "]"));
   }
+
+  /** Returns a query for the rows of {@code sql}, which DuckDB refuses unless it is one SELECT. */
+  public static String formatSubquery(String sql) {
+    return "FROM query(" + quoteLiteral(sql) + ")";
+  }
 }

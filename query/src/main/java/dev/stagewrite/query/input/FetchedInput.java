@@ -105,6 +105,18 @@ public final class FetchedInput implements AutoCloseable {
         "CREATE OR REPLACE VIEW " + Sql.quoteIdentifier(input.name()) + " AS " + getSelectSql());
   }
 
+  /** Attaches the view under the input's name and under {@code alias}. */
+  public void attachView(Engine engine, String alias) {
+    attachView(engine);
+    if (!alias.equalsIgnoreCase(input.name())) {
+      engine.execute(
+          "CREATE OR REPLACE VIEW "
+              + Sql.quoteIdentifier(alias)
+              + " AS FROM "
+              + Sql.quoteIdentifier(input.name()));
+    }
+  }
+
   /** Returns whether a query failed because it read a column that was not fetched. */
   public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
     return String.valueOf(failure.getMessage())

@@ -22,6 +22,9 @@ public record PinnedInput(
     List<InputFile> files,
     List<InputFilter> filters,
     @Nullable FieldMapping fieldMapping) {
+  /** The name under which a check or an inspecting query sees its table. */
+  public static final String TABLE_NAME = "t";
+
   /** Returns an unfiltered input whose columns are matched by name. */
   public static PinnedInput ofParquet(String name, List<Column> columns, List<InputFile> files) {
     return new PinnedInput(name, columns, files, List.of(), null);

@@ -20,7 +20,7 @@ public record QueryResult(
     List<Column> columns, List<Map<String, @Nullable Object>> rows, boolean isTruncated) {
   /** Runs one SELECT statement and reads at most {@code rowLimit} rows. */
   static QueryResult read(Engine engine, String sql, int rowLimit) {
-    String source = "FROM query(" + Sql.quoteLiteral(sql) + ")";
+    String source = Sql.formatSubquery(sql);
     List<Column> columns = engine.describeQuery(source);
     List<Map<String, @Nullable Object>> rows =
         engine.query(

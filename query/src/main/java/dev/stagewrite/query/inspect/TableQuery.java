@@ -7,7 +7,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.InputFetcher;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class TableQuery {
   /** The number of rows that a query returns unless another limit is given. */
   public static final int DEFAULT_ROW_LIMIT = 10_000;
-
-  private static final String TABLE_NAME = "t";
 
   private static final Pattern TRY_PATTERN = Pattern.compile("\\btry\\b");
 
@@ -55,7 +52,11 @@ public final class TableQuery {
     TableHead head = Table.at(environment, table).loadHead();
     PinnedInput input =
         new IcebergSource(
-                environment, TABLE_NAME, table, head.metadata(), head.getSnapshot(version))
+                environment,
+                PinnedInput.TABLE_NAME,
+                table,
+                head.metadata(),
+                head.getSnapshot(version))
             .pinInput(List.of());
     try (Engine engine = new Engine(EngineSettings.ofAllCores(Engine.getDefaultScratchRoot()))) {
       return queryFiles(engine, table, input, sql, rowLimit);
@@ -71,7 +72,7 @@ public final class TableQuery {
       String sql,
       int rowLimit) {
     return queryFiles(
-        engine, table, PinnedInput.ofIceberg(TABLE_NAME, schema, files), sql, rowLimit);
+        engine, table, PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, files), sql, rowLimit);
   }
 
   private QueryResult queryFiles(
@@ -109,14 +110,7 @@ public final class TableQuery {
         new InputFetcher(environment, Engine.getDefaultScratchRoot())
             .fetchInput(input, columnNames)) {
       try {
-        fetched.attachView(engine);
-        if (!table.getName().equalsIgnoreCase(TABLE_NAME)) {
-          engine.execute(
-              "CREATE OR REPLACE VIEW "
-                  + Sql.quoteIdentifier(table.getName())
-                  + " AS FROM "
-                  + TABLE_NAME);
-        }
+        fetched.attachView(engine, table.getName());
         return QueryResult.read(engine, sql, rowLimit);
       } catch (StagewriteException e) {
         throw fetched.explainFailure(e);

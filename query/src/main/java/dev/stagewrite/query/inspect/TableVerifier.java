@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ChecksumFile;
 import dev.stagewrite.core.table.Environment;
@@ -62,7 +64,12 @@ public final class TableVerifier {
   public VerificationReport verifyTable(
       Location location, @Nullable Long version, boolean shouldRerun) {
     Table table = Table.at(environment, location);
+    Queue<String> problems = new ConcurrentLinkedQueue<>();
+    // Before the head, which must then include every job that had committed.
+    Map<String, JobState> states =
+        readMetadata(() -> new JobInspector(table).listStates(), problems::add).orElse(Map.of());
     TableHead head = table.loadHead();
+    CommitHistory.checkHistory(states, head, problems::add);
     Snapshot snapshot = head.getSnapshot(version);
     String jobId = snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
     if (jobId == null) {
@@ -74,7 +81,6 @@ public final class TableVerifier {
     // First, so that a job without a query or with changed inputs fails before the table is read.
     RowChecksum expectedRows = shouldRerun ? rerunQuery(Job.load(table, jobId), schema) : null;
 
-    Queue<String> problems = new ConcurrentLinkedQueue<>();
     List<RecordedFile> files = readRecordedFiles(head.metadata(), snapshot, problems::add);
     FileVerifier verifier = new FileVerifier(environment, schema, files, problems::add);
     Location jobPrefix = table.getLayout().getDataPrefix().resolve(jobId);

@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
@@ -18,16 +19,21 @@ import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.output.OutputTypes;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Pins a query's inputs, classifies it and divides it into batches. Thread-safe. */
@@ -94,6 +100,9 @@ public final class QueryPlanner {
               request.mode(),
               head);
 
+      request
+          .checks()
+          .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
       Map<String, PinnedInput> inputs = new TreeMap<>();
       sources.forEach(
           (name, source) ->
@@ -132,6 +141,24 @@ public final class QueryPlanner {
           Json.MAPPER.valueToTree(plan),
           division.batches(),
           resolver.getAttachments());
+    }
+  }
+
+  /**
+   * Refuses an invalid check before any batch runs; it would prevent the job from ever committing.
+   */
+  private void bindCheck(Session session, Location table, Schema schema, String check) {
+    Path scratchRoot = Engine.getDefaultScratchRoot();
+    try (Engine engine = session.openEngine(scratchRoot, 1);
+        FetchedInput result =
+            new InputFetcher(environment, scratchRoot)
+                .fetchInput(
+                    PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()), Set.of())) {
+      result.attachView(engine, table.getName());
+      engine.describeQuery(Sql.formatSubquery(check));
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
     }
   }
 

@@ -187,4 +187,33 @@ class InspectionTest {
         .extracting(StagewriteException::getCodeOf)
         .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
   }
+
+  @Test
+  void reportsHistoryThatAStaleWriteBroke() throws IOException {
+    publishJob(createRequest("first", SQL));
+    Path pointer = table.toPath().resolve("metadata/version-hint.text");
+    byte[] staleContent = Files.readAllBytes(pointer);
+    publishJob(createRequest("lost", SQL));
+    Files.write(pointer, staleContent);
+    assertThat(verifier.verifyTable(table, null, false).problems())
+        .singleElement()
+        .asString()
+        .contains("'lost'", "version 2", "ends at version 1");
+    publishJob(createRequest("third", SQL));
+    assertThat(verifier.verifyTable(table, null, false).problems())
+        .singleElement()
+        .asString()
+        .contains("'lost'", "'third'");
+  }
+
+  @Test
+  void refusesInvalidCheckAtSubmit() {
+    QueryRequest request =
+        createRequest("checked", SQL).withChecks(List.of("FROM t WHERE totl < 0"));
+    assertThatThrownBy(() -> new QueryPlanner(environment).openJob(request))
+        .hasMessageContainingAll("check", "totl")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.INVALID_INPUT);
+    assertThat(table.toPath()).doesNotExist();
+  }
 }
