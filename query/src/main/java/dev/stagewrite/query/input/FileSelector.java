@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.ConstantColumn;
@@ -45,6 +46,7 @@ final class FileSelector {
       if (columnNames.contains(column.name())) {
         ParquetField field = fieldsByName.get(SqlTypes.foldName(column.name()));
         if (field != null) {
+          checkPrecision(file, field);
           fields.add(renameField(field, column.name()));
         } else if (file.partitionValues().containsKey(column.name())) {
           constants.add(
@@ -66,6 +68,20 @@ final class FileSelector {
         rowGroups,
         fields,
         fields.isEmpty() && constants.isEmpty() ? List.of(PLACEHOLDER) : constants);
+  }
+
+  /** DuckDB would round a wider decimal to a DOUBLE. */
+  private static void checkPrecision(InputFile file, ParquetField field) {
+    for (SchemaElement element : field.elements()) {
+      if (element.getPrecision() > SqlTypes.MAXIMUM_PRECISION) {
+        throw StagewriteException.ofInvalidInput(
+            "Column '%s' of %s is a decimal with precision=%d; at most %d digits can be read without loss",
+            field.getRoot().getName(),
+            file.location(),
+            element.getPrecision(),
+            SqlTypes.MAXIMUM_PRECISION);
+      }
+    }
   }
 
   private Map<String, ParquetField> matchFields(ParquetFooter footer) throws IOException {

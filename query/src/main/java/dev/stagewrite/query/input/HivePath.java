@@ -14,6 +14,8 @@ final class HivePath {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern LITERAL_PERCENT_PATTERN = Pattern.compile("%(?![0-9A-Fa-f]{2})");
 
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private HivePath() {}
 
   /** Returns the values by column name, outermost first. */
@@ -32,9 +34,14 @@ final class HivePath {
     return values;
   }
 
-  /** Hive escapes with percent signs, and a plus sign is itself. */
+  /**
+   * Hive escapes with percent signs, and a plus sign is itself. Escapes that are not UTF-8 stay,
+   * because replacing them would merge different values.
+   */
   private static String decodeText(String text) {
-    return URLDecoder.decode(
-        LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    String decoded =
+        URLDecoder.decode(
+            LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    return decoded.indexOf(REPLACEMENT_CHARACTER) < 0 ? decoded : text;
   }
 }

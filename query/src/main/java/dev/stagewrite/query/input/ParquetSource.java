@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -105,14 +106,33 @@ final class ParquetSource implements InputSource {
       return List.of();
     }
     Path path = engine.getDirectory().resolve("schema.parquet");
+    byte[] content;
     try {
-      Files.write(path, ParquetAssembler.createEmptyFile(file.schema().elements()));
+      content = ParquetAssembler.createEmptyFile(file.schema().elements());
+    } catch (IOException e) {
+      // Thrift reads a union of an unknown kind, but cannot write it.
+      throw ParquetFooter.createCorruptException(
+          file.file().location(), new IOException("its schema has an unknown logical type", e));
+    }
+    try {
+      Files.write(path, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     try {
-      return engine.describeQuery(
-          "FROM read_parquet(" + Sql.quoteLiteral(path) + ", hive_partitioning = false)");
+      List<Column> columns =
+          engine.describeQuery(
+              "FROM read_parquet(" + Sql.quoteLiteral(path) + ", hive_partitioning = false)");
+      // A column that DuckDB renamed would match no field of any file, and be read as NULL.
+      if (!columns.stream()
+          .map(column -> SqlTypes.foldName(column.name()))
+          .collect(Collectors.toSet())
+          .equals(file.schema().fieldIndexes().keySet())) {
+        throw StagewriteException.ofInvalidInput(
+            "its schema has the columns %s, but DuckDB reads %s",
+            file.schema().fieldIndexes().keySet(), columns.stream().map(Column::name).toList());
+      }
+      return columns;
     } catch (StagewriteException e) {
       throw ParquetFooter.createCorruptException(file.file().location(), e);
     } finally {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class SqlTypes {
   static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
   private static final String NULL_TYPE = "\"NULL\"";
-  private static final int MAXIMUM_PRECISION = 38;
+  static final int MAXIMUM_PRECISION = 38;
   private static final Pattern DECIMAL_PATTERN = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
   private static final Pattern FIELD_PATTERN =
       Pattern.compile("(?:\"((?:[^\"]|\"\")*+)\"|(\\S+)) (.*)", Pattern.DOTALL);
@@ -64,7 +64,8 @@ final class SqlTypes {
           Map.entry("JSON", List.of("VARCHAR")),
           Map.entry("DATE", List.of("TIMESTAMP", "TIMESTAMP_NS")),
           Map.entry("TIMESTAMP_MS", List.of("TIMESTAMP", "TIMESTAMP_NS")),
-          Map.entry("TIMESTAMP", List.of("TIMESTAMP_NS")));
+          Map.entry("TIMESTAMP", List.of("TIMESTAMP_NS")),
+          Map.entry(TIMESTAMPTZ, List.of("TIMESTAMPTZ_NS")));
 
   private record Digits(int integerCount, int scale) {}
 

@@ -29,10 +29,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -328,5 +330,69 @@ class ParquetInputTest extends InputTestBase {
             .put("PAR1".getBytes(UTF_8))
             .array());
     Files.write(path, output.toByteArray());
+  }
+
+  @Test
+  void keepsHiveEscapesThatAreNotUtf8() throws IOException {
+    fixture.writeParquet("in/name=caf%E8/1.parquet", "SELECT 1 AS id");
+    fixture.writeParquet("in/name=caf%C3%A9/2.parquet", "SELECT 2 AS id");
+    assertThat(fixture.readRows("in")).containsExactlyInAnyOrder("1|caf%E8", "2|café");
+  }
+
+  @Test
+  void mergesInstantsOfDifferentUnits() throws IOException {
+    fixture.writeParquet("in/1.parquet", "SELECT TIMESTAMPTZ '1970-01-01 00:00:01+00' AS t");
+    fixture.writeParquet(
+        "in/2.parquet", "SELECT '1970-01-01 00:00:00.000000001+00'::TIMESTAMPTZ_NS AS t");
+    assertThat(
+            fixture.readRows(
+                fixture.openInput("in").pinInput(List.of()),
+                Set.of("t"),
+                "SELECT epoch_ns(t) FROM t"))
+        .containsExactly("1000000000", "1");
+  }
+
+  /** Writes a file whose schema DuckDB's writer cannot produce. */
+  private void writeWithSchema(String sql, Consumer<SchemaElement> firstColumnEditor)
+      throws IOException {
+    byte[] content = Files.readAllBytes(fixture.writeParquet("in/edited.parquet", sql));
+    int footerOffset =
+        content.length
+            - 8
+            - ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(content.length - 8);
+    FileMetaData metadata =
+        Util.readFileMetaData(new ByteArrayInputStream(content, footerOffset, content.length));
+    firstColumnEditor.accept(metadata.getSchema().get(1));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(content, 0, footerOffset);
+    Util.writeFileMetaData(metadata, output);
+    output.write(
+        ByteBuffer.allocate(8)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(output.size() - footerOffset)
+            .put(content, 0, 4)
+            .array());
+    fixture.writeFile("in/edited.parquet", output.toByteArray());
+  }
+
+  @Test
+  void readsUnnamedColumn() throws IOException {
+    writeWithSchema("SELECT 1 AS a, 2 AS b", column -> column.setName(""));
+    assertThat(fixture.openInput("in").getColumns())
+        .extracting(Column::name)
+        .containsExactly("C0", "b");
+    assertThat(fixture.readRows("in")).containsExactly("1|2");
+  }
+
+  @Test
+  void refusesToRoundWideDecimal() throws IOException {
+    writeWithSchema(
+        "SELECT 1::DECIMAL(38,0) AS a, 2 AS b",
+        column -> column.setPrecision(39).unsetLogicalType());
+    assertInvalid(() -> fixture.readRows("in"), "'a'", "precision=39");
+    assertThat(
+            fixture.readRows(
+                fixture.openInput("in").pinInput(List.of()), Set.of("b"), "SELECT b FROM t"))
+        .containsExactly("2");
   }
 }

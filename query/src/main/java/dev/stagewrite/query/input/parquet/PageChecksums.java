@@ -8,6 +8,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.InvalidParquetMetadataException;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
@@ -49,6 +50,8 @@ final class PageChecksums {
               "a page of column " + column.getPath_in_schema() + " does not match its checksum");
         }
       }
+    } catch (InvalidParquetMetadataException e) {
+      throw ParquetFooter.createCorruptException(source, e);
     } catch (IOException e) {
       // An interrupt closes the channel, which says nothing about the content.
       if (!channel.isOpen()) {

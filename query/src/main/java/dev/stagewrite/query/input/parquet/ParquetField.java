@@ -12,7 +12,7 @@ import org.apache.parquet.format.SchemaElement;
  * @param firstLeafIndex the index of its first chunk in each row group
  */
 public record ParquetField(List<SchemaElement> elements, int firstLeafIndex, int leafCount) {
-  /** Returns the top-level columns of a footer's schema. */
+  /** Returns the top-level columns of a footer's schema, and names those that have no name. */
   static List<ParquetField> listFields(List<SchemaElement> schema) throws IOException {
     List<ParquetField> fields = new ArrayList<>();
     int leafIndex = 0;
@@ -25,6 +25,10 @@ public record ParquetField(List<SchemaElement> elements, int firstLeafIndex, int
         }
         pendingCount += schema.get(end).getNum_children() - 1L;
         leafCount += schema.get(end).getNum_children() == 0 ? 1 : 0;
+      }
+      if (schema.get(start).getName().isEmpty()) {
+        // DuckDB gives an unnamed column this name, and columns are matched by name.
+        schema.get(start).setName("C" + fields.size());
       }
       fields.add(new ParquetField(schema.subList(start, end), leafIndex, leafCount));
       leafIndex += leafCount;
