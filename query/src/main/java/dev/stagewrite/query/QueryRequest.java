@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,13 @@ public record QueryRequest(
   public static final long DEFAULT_TARGET_FILE_SIZE_BYTES =
       ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES;
 
-  /** Refuses sizes that are out of range. */
+  /** Refuses missing fields, and sizes that are out of range. */
   public QueryRequest {
+    if (Stream.of(jobId, table, sql, inputs, mode, partitionBy, timeZone, checks)
+        .anyMatch(Objects::isNull)) {
+      throw StagewriteException.ofInvalidInput(
+          "A query request needs jobId, table, sql, inputs, mode, partitionBy, timeZone and checks");
+    }
     if (batchSizeBytes != null && batchSizeBytes < 0) {
       throw StagewriteException.ofInvalidInput(
           "batchSizeBytes=%d must not be negative", batchSizeBytes);

@@ -3,8 +3,11 @@ package dev.stagewrite.cli.common;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.StagewriteException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class UnitsTest {
@@ -22,6 +25,27 @@ class UnitsTest {
     for (String text : List.of("7", "-1d", "d", "", "99999999999999999999d")) {
       assertThatThrownBy(() -> Units.parseDuration(text))
           .hasMessageContaining("expected a duration");
+    }
+  }
+
+  @Test
+  void parsesOrRefusesRandomText() {
+    List<String> tokens =
+        List.of("0", "1", "99999999999", ".", "-", " ", "e", "GiB", "tb", "d", "ms", "\n");
+    Random random = new Random(1);
+    for (int index = 0; index < 5000; index++) {
+      String text =
+          random
+              .ints(random.nextInt(5), 0, tokens.size())
+              .mapToObj(tokens::get)
+              .collect(Collectors.joining());
+      try {
+        assertThat(index % 2 == 0 ? Units.parseSize(text) : Units.parseDuration(text).toMillis())
+            .as(text)
+            .isNotNegative();
+      } catch (StagewriteException e) {
+        assertThat(e).hasMessageContaining("'" + text + "'");
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.table.PointerUpdate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,18 @@ public record JobState(
     @Nullable PointerUpdate intent,
     @Nullable CommitResult result,
     @Nullable String abortReason) {
+  /** Refuses a damaged record, in which a required field is missing. */
+  public JobState {
+    Objects.requireNonNull(status, "status is missing");
+    Objects.requireNonNull(planId, "planId is missing");
+    Objects.requireNonNull(planHash, "planHash is missing");
+    Objects.requireNonNull(optionsHash, "optionsHash is missing");
+    if ((status == Status.COMMITTING && intent == null)
+        || (status == Status.COMMITTED && result == null)) {
+      throw new IllegalArgumentException("status=" + status + " lacks its intent or result");
+    }
+  }
+
   /** The phases of a job. */
   public enum Status {
     OPEN,

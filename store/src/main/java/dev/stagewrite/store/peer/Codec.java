@@ -35,7 +35,11 @@ public final class Codec {
 
   public static <T> T decodeBytes(byte[] content, Class<T> type) {
     try {
-      return MAPPER.readValue(content, type);
+      T value = MAPPER.readValue(content, type);
+      if (value == null) {
+        throw new IOException("Expected " + type.getSimpleName() + ", but the message is null");
+      }
+      return value;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

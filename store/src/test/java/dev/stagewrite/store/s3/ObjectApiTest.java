@@ -8,8 +8,11 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.zip.Checksum;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -330,6 +333,36 @@ class ObjectApiTest extends ServerFixture {
         .contains("stagewrite_s3_received_bytes_total");
     for (String body : List.of("{\"conflictRate\":2}", "{\"unknownField\":1}", "null", "{")) {
       assertThat(sendAdmin("PUT", "faults", "token", body).statusCode()).as(body).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void answersAnyRangeHeaderWithTheBytesThatItStates() {
+    String content = "0123456789";
+    putText("key", content);
+    List<String> tokens =
+        List.of(
+            "", "0", "3", "9", "10", "-", ",", "9223372036854775807", "99999999999999999999", "x");
+    Random random = new Random(1);
+    for (int index = 0; index < 200; index++) {
+      String range =
+          random
+              .ints(2, 0, tokens.size())
+              .mapToObj(tokens::get)
+              .collect(Collectors.joining("-", "bytes=", ""));
+      try {
+        var response =
+            client.getObjectAsBytes(request -> request.bucket(BUCKET).key("key").range(range));
+        String[] bounds =
+            Objects.requireNonNullElse(response.response().contentRange(), "bytes 0-9/10")
+                .split("[ /-]", -1);
+        assertThat(response.asUtf8String())
+            .as(range)
+            .isEqualTo(
+                content.substring(Integer.parseInt(bounds[1]), Integer.parseInt(bounds[2]) + 1));
+      } catch (S3Exception e) {
+        assertThat(e.statusCode()).as(range).isEqualTo(416);
+      }
     }
   }
 }

@@ -9,7 +9,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Random;
 import java.util.Scanner;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -61,11 +66,15 @@ class SignatureTest extends ServerFixture {
 
   /** Sends a request in pieces of 7 bytes, and returns its error code, or "OK". */
   private String sendRequest(String request) throws IOException {
+    return sendRequest(request, 7);
+  }
+
+  private String sendRequest(String request, int pieceBytes) throws IOException {
     try (Socket socket = new Socket(endpoint.getHost(), endpoint.getPort())) {
       socket.setTcpNoDelay(true);
       byte[] bytes = request.getBytes(UTF_8);
-      for (int offset = 0; offset < bytes.length; offset += 7) {
-        socket.getOutputStream().write(bytes, offset, Math.min(7, bytes.length - offset));
+      for (int offset = 0; offset < bytes.length; offset += pieceBytes) {
+        socket.getOutputStream().write(bytes, offset, Math.min(pieceBytes, bytes.length - offset));
       }
       return new Scanner(socket.getInputStream(), UTF_8)
           .findAll("HTTP/1.1 200 OK|<Code>\\w+")
@@ -150,5 +159,36 @@ class SignatureTest extends ServerFixture {
       Thread.sleep(1);
     }
     assertThat(backend.entries).isEmpty();
+  }
+
+  /**
+   * Changes one character of the signed headers or of the chunked body, which keeps the HTTP
+   * framing valid.
+   */
+  @Test
+  void neverStoresOtherContentForAMutatedRequest() throws IOException {
+    putText("key", "payload");
+    String intact = formatPut(true);
+    int[] positions =
+        Pattern.compile("(?im)^(?:authorization|x-amz-[a-z0-9-]+): (.*)$|\r\n\r\n((?s:.*))")
+            .matcher(intact)
+            .results()
+            .flatMapToInt(
+                match -> IntStream.range(Math.max(match.start(1), match.start(2)), match.end()))
+            .toArray();
+    String alphabet = "09afZT;=,/: -%";
+    Random random = new Random(1);
+    Set<String> codes = new HashSet<>();
+    for (int index = 0; index < 300; index++) {
+      StringBuilder request = new StringBuilder(intact);
+      request.setCharAt(
+          positions[random.nextInt(positions.length)],
+          alphabet.charAt(random.nextInt(alphabet.length())));
+      codes.add(sendRequest(request.toString(), request.length()));
+      assertThat(codes).as(request.toString()).doesNotContain("InternalError");
+      assertThat(getText("key")).isEqualTo("payload");
+    }
+    assertThat(codes)
+        .contains("SignatureDoesNotMatch", "IncompleteBody", "AuthorizationHeaderMalformed");
   }
 }
