@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.TypeUtil;
 
 /**
  * Stages Parquet files that another program wrote. Their rows are encoded again, so the staged
@@ -40,9 +41,19 @@ public final class ParquetImporter {
           engine,
           file,
           sql -> {
+            checkColumnsPresent(spec.schema(), OutputTypes.toSchema(engine, sql));
             ResultWriter.writeResult(engine, sql, spec, attempt);
             return file;
           });
+    }
+  }
+
+  /** The writer would fill a missing column or struct field with NULL. */
+  private static void checkColumnsPresent(Schema expected, Schema actual) {
+    for (String name : TypeUtil.indexNameById(expected.asStruct()).values()) {
+      if (actual.caseInsensitiveFindField(name) == null) {
+        throw StagewriteException.ofInvalidInput("Column '%s' of the job is missing", name);
+      }
     }
   }
 

@@ -97,6 +97,21 @@ class ParquetImporterTest {
   }
 
   @Test
+  void refusesFileThatLacksColumnOrStructField() throws IOException {
+    PartitionSpec spec = fixture.startSpec("SELECT 1 AS id, [{net: 1, tax: 2}] AS lines").build();
+    Path complete =
+        writeFile("complete.parquet", "SELECT [{TAX: 2, net: 1}] AS Lines, 1 AS ID", "");
+    Path withoutColumn = writeFile("a.parquet", "SELECT [{net: 1, tax: 2}] AS lines", "");
+    Path withoutField = writeFile("b.parquet", "SELECT 1 AS id, [{net: 1}] AS lines", "");
+
+    assertThatThrownBy(() -> stageFiles(spec, complete, withoutColumn))
+        .hasMessageContainingAll("a.parquet", "'id' of the job is missing");
+    assertThatThrownBy(() -> stageFiles(spec, withoutField))
+        .hasMessageContaining("'lines.element.tax' of the job is missing");
+    assertThat(stageFiles(spec, complete)).hasSize(1);
+  }
+
+  @Test
   void refusesFilesByName() throws IOException {
     PartitionSpec spec = fixture.startSpec("SELECT 1 AS id").build();
     Map.of(

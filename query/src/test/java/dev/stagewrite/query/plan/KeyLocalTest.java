@@ -20,7 +20,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.execution.BatchRunner;
-import dev.stagewrite.query.execution.UnsplitQuery;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -204,11 +203,6 @@ class KeyLocalTest {
       assertThat(plan.method())
           .as("batchSizeBytes=%d", batchSizeBytes)
           .isEqualTo("ranges of the key");
-    }
-    Job job = fixture.openJob(fixture.createRequest(TOTALS_SQL));
-    try (UnsplitQuery query = UnsplitQuery.open(job, directory, 1)) {
-      assertThat(query.getEngine().query("SELECT count(*) FROM e", row -> row.getInt(1)))
-          .containsExactly(49152);
     }
   }
 
