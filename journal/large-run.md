@@ -1,0 +1,71 @@
+# The full-size run on separate machines
+
+The build was made at the commit "Dump the class data archive from a class list" (`c7c1a43`), before the tuning in
+main-job-pipeline.md. The machines were AMD EPYC virtual machines with 4 GiB for each core, joined by tunnels that carry
+about 100 MB/s for each machine and use its CPU; the round trip was 2 ms or more. Their processors differ by up to a
+factor of 2. Each figure is one run unless several are listed.
+
+Inputs came from `bin/benchmark generate-input`, and the jobs from `bin/benchmark deployed-cluster`, which adds 4%
+replays, readers that poll every 2 s and a `gc` loop, and ends with `verify --rerun`.
+
+## 600 workers, 250,000 batches
+
+600 workers of 1 core, 9 store nodes of 8 cores, and 2 coordinators of 8 cores with a 512 MB heap. The input was a prefix
+of 250,000 files of 200 events each. Listings were 2 s stale, slow, and had short and empty pages.
+`--batch-size 0 --zombies 20` asked for 10,000 replays and 20 zombies; the zombies' late writes were not counted.
+
+| Run | Planning | Execution | Commit | Extra attempts | Polls | gc runs |
+|---|---|---|---|---|---|---|
+| No failure | 69.3 s | 42.4 s (5,900 batches/s) | 823 ms | 12,760 | 1,140 | 27 |
+| Failures | 84.8 s | 60.2 s | 595 ms | 21,197 under the successor | 1,420 | 7 |
+
+In the second run, at about 15,000 staged batches and within 6 s, one store node and the active coordinator lost power
+and 60 workers got SIGKILL. The workers were restarted at once, and the other two after 6 s. The first run's verification
+was still reading from the store.
+
+Both versions have 250,000 files and 15,998,040 rows, and the row checksum `9269119599fed693` of the single-machine run.
+No poll failed or saw anything but a whole version. A third of the way through the first run, the coordinator's old
+generation held 156 MB.
+
+- **The failures added 17.8 s**, 42% of this short execution. The same seconds would be 10% of a 3-minute job
+  (extrapolated). The successor's JVM had never run a job, and the extra attempts show that it speculated a lot.
+- **The commit missed 200 ms.** At 5,900 batches/s the last ranges all end within the final second, so the commit
+  writes many manifests and checks many files, on a store at about 75% CPU. That explanation is not profiled. The
+  same cluster committed 32 full-size batches in 55 to 60 ms.
+- **Planning a prefix reads every footer**, 250,000 of them here. An Iceberg input needs none.
+- Verification on one machine took 3 to 5 minutes.
+
+## Full-size batches, and scaling
+
+Files of 160 MB, one for each batch; workers of 1 core. The first run of each series warms up the JVMs.
+
+| Workers | Store nodes | Files | Wall time, s | Batches/s for each worker, warm |
+|---|---|---|---|---|
+| 8 | 9 of 8 cores | 32 | 16.6, 12.2, 13.1 | 0.31 to 0.33 |
+| 8 | 8 of 1 core | 40 | 43.3, 29.3, 26.8, 24.5 | 0.17 to 0.20 |
+| 64 | 64 of 1 core | 320 | 87.3, 62.1, 54.7 | 0.08 to 0.09 |
+
+The 8-worker results were verified. The 64-worker results had the same row count in every run, and were not compared
+with a single-machine run, because 51 GB did not fit on one machine.
+
+**Throughput for each worker at 64 was 47 to 49% of that at 8, against a target of 85%** (second and third runs). The
+time went into the first 35 s of a job, which staged about 50 batches; after that the rate was 13 to 22 batches/s, or
+0.2 to 0.34 for each worker. The cause was not found. There are two candidates:
+
+- This network delays the first packet between two machines, by seconds when many start at once, in a cluster of more
+  than 256 machines. Both series ran inside the 612-machine cluster, and 64 workers open 4,096 such pairs.
+- A node forwards a request for a key that it does not hold. That is 5 of 8 requests with 8 nodes and 61 of 64 with 64,
+  so nearly every byte crosses the network twice.
+
+## 40 TB in an hour (extrapolated)
+
+The job needs 69 batches/s.
+
+| Resource | Derivation | Need |
+|---|---|---|
+| Scheduling and metadata | 5,900 batches/s were measured | 1 coordinator and a standby |
+| Workers, if the store keeps up | 0.31 batches/s for each core | 225 cores |
+| Workers, at the 64-worker rate | 0.08 batches/s for each core | 860 cores |
+| Store network, sent | 73 MB read twice and 35 MB written three times, for each batch | 17 GB/s: 175 nodes at 100 MB/s, or 15 at 10 Gbit/s, with no slack |
+| Store disks, written | Three copies of 35 MB for each batch | 7.2 GB/s: 36 disks at 200 MB/s |
+| Store space | Three copies of 40 TB and of two versions of 8.4 TB | 170 TB |
