@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Chooses free loopback ports. */
-final class Ports {
+public final class Ports {
   // Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes the port of a
   // stopped node.
   private static final int FIRST_PORT = 10_000;
@@ -19,7 +19,7 @@ final class Ports {
   private Ports() {}
 
   /** Returns the first of {@code count} consecutive ports that are free now. */
-  static int findFreeRange(int count) {
+  public static int findFreeRange(int count) {
     for (int attempt = 0; attempt < ATTEMPT_LIMIT && count < PORT_LIMIT - FIRST_PORT; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, PORT_LIMIT - count);
       if (IntStream.range(first, first + count).allMatch(Ports::isFree)) {

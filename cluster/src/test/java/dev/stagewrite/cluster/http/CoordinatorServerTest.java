@@ -6,6 +6,7 @@ import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.JobKey;
@@ -13,6 +14,7 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.testing.TestCertificate;
 import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -167,23 +169,7 @@ class CoordinatorServerTest {
   void runsJobOverTls() throws Exception {
     Path certificate = directory.resolve("certificate.pem");
     Path privateKey = directory.resolve("key.pem");
-    runProgram(
-        "openssl",
-        "req",
-        "-x509",
-        "-newkey",
-        "rsa:2048",
-        "-nodes",
-        "-days",
-        "2",
-        "-subj",
-        "/CN=test",
-        "-addext",
-        "subjectAltName=IP:127.0.0.1",
-        "-out",
-        certificate.toString(),
-        "-keyout",
-        privateKey.toString());
+    TestCertificate.writeFiles(certificate, privateKey);
     cluster.enableTls(certificate, privateKey);
     cluster.startCoordinator();
     cluster.startWorker(1);
@@ -203,8 +189,7 @@ class CoordinatorServerTest {
             .map(entry -> Path.of(entry, "chromium"))
             .filter(Files::isExecutable)
             .findFirst();
-    org.junit.jupiter.api.Assumptions.assumeTrue(
-        browser.isPresent(), "chromium is not on the PATH");
+    assumeTrue(browser.isPresent(), "chromium is not on the PATH");
     Coordinator coordinator = cluster.startCoordinator();
     AtomicBoolean isBlocked = new AtomicBoolean();
     cluster.startWorker(

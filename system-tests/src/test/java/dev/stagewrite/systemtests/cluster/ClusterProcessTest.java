@@ -1,6 +1,7 @@
 package dev.stagewrite.systemtests.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cli.local.ClusterSize;
@@ -224,7 +225,7 @@ class ClusterProcessTest {
     assertThat(readIds(standby, "billing.lines", 2)).containsExactly(0L, 1L, 2L);
 
     String python = System.getenv("STAGEWRITE_PYTHON");
-    org.junit.jupiter.api.Assumptions.assumeTrue(python != null, "STAGEWRITE_PYTHON is not set");
+    assumeTrue(python != null, "STAGEWRITE_PYTHON is not set");
     ProcessBuilder reader =
         new ProcessBuilder(
             python,

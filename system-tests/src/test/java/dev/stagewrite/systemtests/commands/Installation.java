@@ -2,6 +2,7 @@ package dev.stagewrite.systemtests.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
@@ -33,8 +34,7 @@ final class Installation {
 
   Installation(Path directory) throws IOException, InterruptedException {
     this.directory = directory;
-    org.junit.jupiter.api.Assumptions.assumeTrue(
-        Files.exists(ARCHIVE), "The archive is built by -Pdistribution");
+    assumeTrue(Files.exists(ARCHIVE), "The archive is built by -Pdistribution");
     assertThat(
             runProgram(List.of("tar", "-xzf", ARCHIVE.toString(), "--strip-components=1"))
                 .exitCode())

@@ -22,6 +22,7 @@ import dev.stagewrite.core.storage.S3ObjectStore;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.systemtests.s3.InProcessStore.Port;
 import java.net.URI;

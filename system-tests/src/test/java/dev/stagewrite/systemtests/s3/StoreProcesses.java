@@ -3,9 +3,8 @@ package dev.stagewrite.systemtests.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cli.local.JavaProcesses;
+import dev.stagewrite.cli.local.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +40,7 @@ final class StoreProcesses implements AutoCloseable {
   StoreProcesses(Path root, int nodeCount) throws IOException {
     this.root = root;
     this.nodeCount = nodeCount;
-    basePort = findFreePorts(nodeCount + nodeCount * nodeCount * PORTS_PER_LINK);
+    basePort = Ports.findFreeRange(nodeCount + nodeCount * nodeCount * PORTS_PER_LINK);
     for (int source = 0; source < nodeCount; source++) {
       for (int target = 0; target < nodeCount; target++) {
         for (int offset = 0; source != target && offset < PORTS_PER_LINK; offset++) {
@@ -55,29 +53,6 @@ final class StoreProcesses implements AutoCloseable {
         }
       }
     }
-  }
-
-  /**
-   * The ports are below the ephemeral range, so no outgoing connection takes one while its node is
-   * down.
-   */
-  private static int findFreePorts(int count) {
-    return new Random()
-        .ints(10_000, 20_000)
-        .filter(
-            first ->
-                IntStream.range(first, first + count)
-                    .allMatch(
-                        port -> {
-                          try (ServerSocket socket =
-                              new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                            return socket.isBound();
-                          } catch (IOException e) {
-                            return false;
-                          }
-                        }))
-        .findFirst()
-        .orElseThrow();
   }
 
   /**

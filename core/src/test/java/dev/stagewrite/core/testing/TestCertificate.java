@@ -1,4 +1,4 @@
-package dev.stagewrite.systemtests.s3;
+package dev.stagewrite.core.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +9,12 @@ import java.security.KeyStore;
 import java.util.Base64;
 
 /** Generates a self-signed certificate for 127.0.0.1 with the JDK's keytool. */
-final class TestCertificate {
+public final class TestCertificate {
   private static final String PASSWORD = "test-password";
 
   private TestCertificate() {}
 
-  static void writeFiles(Path certificatePath, Path keyPath) throws Exception {
+  public static void writeFiles(Path certificatePath, Path keyPath) throws Exception {
     Path storePath = Path.of(keyPath + ".p12");
     Process keytool =
         new ProcessBuilder(
