@@ -1,6 +1,6 @@
 # The full-size run on separate machines
 
-The build was made at the commit "Dump the class data archive from a class list" (`c7c1a43`), before the tuning in
+The build was made just before the commit "Dump the class data archive from a class list" (`c7c1a43`), before the tuning in
 main-job-pipeline.md. The machines were AMD EPYC virtual machines with 4 GiB for each core, joined by tunnels that carry
 about 100 MB/s for each machine and use its CPU; the round trip was 2 ms or more. Their processors differ by up to a
 factor of 2. Each figure is one run unless several are listed.

@@ -12,7 +12,6 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Clock;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** One address of a bucket, with its connections, its clock offset and its recent latency. */
 final class S3Endpoint {
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
-  private static final long FAILURE_LATENCY_NANOS = TimeUnit.MINUTES.toNanos(1);
-  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
@@ -45,7 +42,6 @@ final class S3Endpoint {
   private final PoolingHttpClientConnectionManager connections;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
-  private volatile long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
@@ -113,7 +109,7 @@ final class S3Endpoint {
   }
 
   void recordFailure() {
-    latencyNanos.set(FAILURE_LATENCY_NANOS);
+    latencyNanos.set(EndpointSelector.FAILURE_LATENCY_NANOS);
   }
 
   /** After one broken connection the idle ones are suspect, and each would cost a retry. */
@@ -121,10 +117,9 @@ final class S3Endpoint {
     connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
   }
 
-  /** Runs {@code probe} in the background, unless one is running or has just run. */
+  /** Runs {@code probe} in the background, unless one is running. */
   void startProbe(Runnable probe) {
-    if (System.nanoTime() - probedAtNanos >= PROBE_INTERVAL_NANOS
-        && isProbing.compareAndSet(false, true)) {
+    if (isProbing.compareAndSet(false, true)) {
       Thread thread =
           new Thread(
               () -> {
@@ -133,7 +128,6 @@ final class S3Endpoint {
                 } catch (StagewriteException e) {
                   recordFailure();
                 } finally {
-                  probedAtNanos = System.nanoTime();
                   isProbing.set(false);
                 }
               },

@@ -12,8 +12,6 @@ import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,8 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -43,10 +39,6 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
  */
 final class S3Transport implements AutoCloseable {
   static final int BUFFER_BYTES = 128 << 10;
-  // An endpoint is avoided while its latency exceeds SLOWNESS_FACTOR * best +
-  // SLOWNESS_MARGIN_NANOS.
-  private static final int SLOWNESS_FACTOR = 4;
-  private static final long SLOWNESS_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
 
   /** Transient errors that S3 reports with status 400. */
@@ -66,7 +58,7 @@ final class S3Transport implements AutoCloseable {
   private final Clock clock;
   private final RetryPolicy retryPolicy;
   private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
-  private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final EndpointSelector selector = new EndpointSelector(System::nanoTime);
 
   S3Transport(S3Settings settings, Clock clock) {
     this.settings = settings;
@@ -115,30 +107,22 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
-  /**
-   * Takes the fast endpoints in turn. The others get only background probes, so no caller waits for
-   * them.
-   */
   private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, Location location) {
     long[] latencies = endpoints.stream().mapToLong(S3Endpoint::getLatencyNanos).toArray();
-    long limitNanos =
-        SLOWNESS_FACTOR * Arrays.stream(latencies).min().orElseThrow() + SLOWNESS_MARGIN_NANOS;
-    List<S3Endpoint> candidates = new ArrayList<>();
-    for (int index = 0; index < latencies.length; index++) {
-      S3Endpoint endpoint = endpoints.get(index);
-      if (latencies[index] <= limitNanos) {
-        candidates.add(endpoint);
-      } else if (!location.getKey().isEmpty()) {
-        endpoint.startProbe(
-            () ->
-                sendAttempt(
-                    endpoint,
-                    S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
-                    (response, body) -> true,
-                    new AtomicInteger()));
-      }
+    return endpoints.get(
+        selector.selectEndpoint(latencies, index -> startProbe(endpoints.get(index), location)));
+  }
+
+  private void startProbe(S3Endpoint endpoint, Location location) {
+    if (!location.getKey().isEmpty()) {
+      endpoint.startProbe(
+          () ->
+              sendAttempt(
+                  endpoint,
+                  S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+                  (response, body) -> true,
+                  new AtomicInteger()));
     }
-    return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
   }
 
   private <T> Optional<T> sendAttempt(
