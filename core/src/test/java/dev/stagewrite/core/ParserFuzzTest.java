@@ -2,7 +2,9 @@ package dev.stagewrite.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
@@ -89,5 +91,13 @@ class ParserFuzzTest {
                       .doesNotContainNull();
                 }))
         .isBetween(1, CASE_COUNT - 1);
+  }
+
+  @Test
+  void namesFragmentRecordWithoutFiles() {
+    byte[] content =
+        "{\"formatVersion\":1,\"value\":{\"batchIndex\":0,\"attemptId\":\"a\"}}".getBytes(UTF_8);
+    assertThatThrownBy(() -> Json.decodeRecord(content, Fragment.class, "fragments/0"))
+        .hasMessageContainingAll("fragments/0 is corrupt", "files is missing");
   }
 }

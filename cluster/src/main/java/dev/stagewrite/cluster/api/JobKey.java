@@ -1,6 +1,13 @@
 package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.storage.Location;
+import java.util.Objects;
 
 /** Identifies a job across tables. */
-public record JobKey(Location table, String jobId) {}
+public record JobKey(Location table, String jobId) {
+  /** Refuses a request that lacks a field. */
+  public JobKey {
+    Objects.requireNonNull(table, "table is missing");
+    Objects.requireNonNull(jobId, "jobId is missing");
+  }
+}

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.query.QueryRequest;
+import java.util.Objects;
 
 /**
  * A job to run.
@@ -8,6 +9,12 @@ import dev.stagewrite.query.QueryRequest;
  * @param shouldCommit false to stage every batch and leave the job open for a later commit
  */
 public record JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFaults faults) {
+  /** Refuses a request that lacks a field. */
+  public JobSubmission {
+    Objects.requireNonNull(query, "query is missing");
+    Objects.requireNonNull(faults, "faults is missing");
+  }
+
   /** Creates a submission that commits, with injected replays and zombies. */
   public JobSubmission(QueryRequest query, double replayFraction, int zombieCount) {
     this(query, true, new InjectedFaults(replayFraction, zombieCount, 0, 0));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
@@ -25,7 +26,14 @@ final class Authenticator implements Handler<RoutingContext> {
   @Override
   public void handle(RoutingContext context) {
     String header = Objects.requireNonNullElse(context.request().getHeader("Authorization"), "");
-    String path = context.normalizedPath();
+    String path;
+    try {
+      path = context.normalizedPath();
+    } catch (IllegalArgumentException e) {
+      NodeServer.sendFailure(
+          context, StagewriteException.ofInvalidInput("The path has an invalid percent escape"));
+      return;
+    }
     boolean isCatalog = path.startsWith(CatalogRoutes.PATH_PREFIX);
     // A browser attaches a Basic credential to requests of other sites too, so it is valid only for
     // reading pages.

@@ -16,6 +16,8 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.testing.TestCertificate;
 import java.io.File;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -239,5 +241,38 @@ class CoordinatorServerTest {
             "<polyline",
             "&lt;b&gt;lines")
         .doesNotContain("No stragglers", "not up to date", "<b>lines</");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/api/v1/progress|{}",
+        "/api/v1/submit|{\"shouldCommit\":true}",
+        "/api/v1/explain|{\"targetFileSizeBytes\":1}",
+        "/v1/%zz|{}"
+      })
+  void answersMalformedRequestWithStatus400(String path, String body) throws IOException {
+    cluster.startCoordinator();
+    URI endpoint = URI.create(String.valueOf(cluster.getEndpoints().get(0)));
+    // The JDK's client refuses to send an invalid escape.
+    try (Socket socket = new Socket(endpoint.getHost(), endpoint.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              String.join(
+                      "\r\n",
+                      "POST " + path + " HTTP/1.1",
+                      "Host: localhost",
+                      "Connection: close",
+                      "Authorization: Bearer " + TOKEN,
+                      "Content-Length: " + body.length(),
+                      "",
+                      body)
+                  .getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("INVALID_INPUT");
+    }
   }
 }

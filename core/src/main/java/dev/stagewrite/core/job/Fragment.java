@@ -2,6 +2,7 @@ package dev.stagewrite.core.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,12 @@ public record Fragment(
     String attemptId,
     List<StagedFile> files,
     @Nullable JsonNode producer) {
+  /** Refuses a damaged record, in which a required field is missing. */
+  public Fragment {
+    Objects.requireNonNull(attemptId, "attemptId is missing");
+    Objects.requireNonNull(files, "files is missing");
+  }
+
   /** Returns the number of rows in all files. */
   public long sumRowCounts() {
     return files.stream().mapToLong(file -> file.metrics().rowCount()).sum();

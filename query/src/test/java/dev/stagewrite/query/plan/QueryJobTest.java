@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -246,7 +248,11 @@ class QueryJobTest {
 
   @Test
   void plansDeeplyNestedQueryOnTheProductsThreads() throws Exception {
-    QueryRequest request = fixture.createRequest("SELECT k" + " + k".repeat(900) + " AS n FROM r");
+    QueryRequest request =
+        fixture.createRequest(
+            IntStream.range(0, 300)
+                .mapToObj(index -> ", c" + (index + 1) + " AS (FROM c" + index + ")")
+                .collect(Collectors.joining("", "WITH c0 AS (FROM r)", " FROM c300")));
     FutureTask<QueryExplanation> task =
         new FutureTask<>(() -> new QueryPlanner(fixture.getEnvironment()).explainQuery(request));
     Parallelism.createThreadFactory("deep-query").newThread(task).start();
