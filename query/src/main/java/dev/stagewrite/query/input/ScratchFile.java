@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class ScratchFile implements AutoCloseable {
   private static final long MEMORY_BUDGET_BYTES = EngineSettings.getMachineMemoryBytes() / 8;
   private static final long SMALL_FILE_BYTES = 1 << 20;
+
+  /** Lets the small batches at the end of a job reuse the files of its large ones. */
+  private static final int MAXIMUM_OVERSIZE_FACTOR = 8;
+
   private static final Optional<Path> MEMORY_ROOT = ScratchSpace.findMemoryRoot();
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Executor EXPIRY_EXECUTOR =
@@ -79,7 +83,7 @@ final class ScratchFile implements AutoCloseable {
           IDLE_FILES.stream()
               .filter(
                   idle ->
-                      idle.sizeBytes <= 2 * sizeBytes + SMALL_FILE_BYTES
+                      idle.sizeBytes <= MAXIMUM_OVERSIZE_FACTOR * sizeBytes + SMALL_FILE_BYTES
                           && sizeBytes <= 2 * idle.sizeBytes + SMALL_FILE_BYTES)
               .findFirst()
               .orElse(null);
