@@ -25,8 +25,13 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Map<String, String> HEAP_BY_ROLE =
-      Map.of("store", "-Xmx1g", "coordinator", "-Xmx512m", "worker", "-Xmx1g");
+
+  /** Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). */
+  private static final List<String> STORE_OPTIONS =
+      List.of("-Xmx1g", "-XX:+UseParallelGC", "-XX:MaxInlineLevel=3", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+
+  private static final Map<String, List<String>> JVM_OPTIONS_BY_ROLE =
+      Map.of("store", STORE_OPTIONS, "coordinator", List.of("-Xmx512m"), "worker", List.of("-Xmx1g"));
   private final Path directory;
   private final Map<String, String> variables;
   private final List<Node> nodes;
@@ -150,11 +155,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Node launchNode(Node node) throws IOException {
-    ProcessBuilder builder =
-        JavaProcesses.prepareCommand(
-            List.of(node.getProcessMarker(), requireNonNull(HEAP_BY_ROLE.get(node.role()))),
-            node.arguments(),
-            variables);
+    List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
+    jvmOptions.addAll(requireNonNull(JVM_OPTIONS_BY_ROLE.get(node.role())));
+    ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
     return node.withPid(
         builder
             .redirectErrorStream(true)
