@@ -114,7 +114,7 @@ final class AttemptTask {
 
   private Optional<Fragment> runBatch(Job job, Batch batch) {
     setCancelAction(batch::cancel);
-    batch.fetchInput();
+    fetchInput(batch);
     int uploadShare = computeResult(batch);
     try {
       while (assignment.kind() == Assignment.Kind.ZOMBIE
@@ -129,6 +129,20 @@ final class AttemptTask {
           });
     } finally {
       resources.uploadMegabytes().release(uploadShare);
+    }
+  }
+
+  private void fetchInput(Batch batch) {
+    // A repeated attempt must be able to overtake a fetch that hangs.
+    int fetchShare =
+        assignment.mayBeStaged() ? 0 : WorkerResources.getFetchShare(batch.getInputSizeBytes());
+    if (fetchShare > 0) {
+      awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchShare));
+    }
+    try {
+      batch.fetchInput();
+    } finally {
+      resources.fetchMegabytes().release(fetchShare);
     }
   }
 

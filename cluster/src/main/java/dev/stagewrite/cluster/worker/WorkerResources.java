@@ -8,6 +8,8 @@ import java.util.concurrent.Semaphore;
  * What the attempts of one worker share.
  *
  * @param slots one permit for each attempt that may compute
+ * @param fetchMegabytes lets each slot fetch one large batch at a time, so that at a job's start the
+ *     prefetched batches do not delay the first ones
  * @param uploadMegabytes bounds the results that wait for the store; an attempt keeps its slot
  *     until it has its share
  */
@@ -16,7 +18,9 @@ record WorkerResources(
     Path scratchDirectory,
     RunnerCache runners,
     Semaphore slots,
+    Semaphore fetchMegabytes,
     Semaphore uploadMegabytes) {
+  private static final int FETCH_MEGABYTES_PER_SLOT = 128;
   private static final int UPLOAD_MEGABYTES_PER_SLOT = 128;
 
   private static final int HEAP_DIVISOR = 4;
@@ -31,7 +35,13 @@ record WorkerResources(
         scratchDirectory,
         new RunnerCache(environment, scratchDirectory, settings.slotMemoryBytes()),
         new Semaphore(settings.slotCount(), true),
+        new Semaphore(settings.slotCount() * FETCH_MEGABYTES_PER_SLOT, true),
         new Semaphore(getUploadCapacity(settings), true));
+  }
+
+  /** Returns the permits of {@code fetchMegabytes} that an input takes. */
+  static int getFetchShare(long sizeBytes) {
+    return (int) Math.min(FETCH_MEGABYTES_PER_SLOT, sizeBytes / 1_000_000);
   }
 
   /** Results are on the heap, where the running encoders need most of the space. */
