@@ -28,10 +28,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). */
   private static final List<String> STORE_OPTIONS =
-      List.of("-Xmx1g", "-XX:+UseParallelGC", "-XX:MaxInlineLevel=3", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+      List.of(
+          "-Xmx1g",
+          "-XX:+UseParallelGC",
+          "-XX:MaxInlineLevel=3",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500");
 
   private static final Map<String, List<String>> JVM_OPTIONS_BY_ROLE =
-      Map.of("store", STORE_OPTIONS, "coordinator", List.of("-Xmx512m"), "worker", List.of("-Xmx1g"));
+      Map.of(
+          "store", STORE_OPTIONS, "coordinator", List.of("-Xmx512m"), "worker", List.of("-Xmx1g"));
   private final Path directory;
   private final Map<String, String> variables;
   private final List<Node> nodes;

@@ -8,8 +8,8 @@ import java.util.concurrent.Semaphore;
  * What the attempts of one worker share.
  *
  * @param slots one permit for each attempt that may compute
- * @param fetchMegabytes lets each slot fetch one large batch at a time, so that at a job's start the
- *     prefetched batches do not delay the first ones
+ * @param fetchMegabytes lets each slot fetch one large batch at a time, so that at a job's start
+ *     the prefetched batches do not delay the first ones
  * @param uploadMegabytes bounds the results that wait for the store; an attempt keeps its slot
  *     until it has its share
  */

@@ -1,0 +1,95 @@
+# The reference job as a whole
+
+## Problem
+
+Each part had been tuned alone, yet one run of `bin/benchmark reference` left the eight worker cores
+36% idle. This entry follows one job from submit to visible version.
+
+All figures are from 12 cores of a 32-core AMD EPYC VM that was running other work, with the three
+store nodes and the coordinator on the same 12. Busy sibling threads made the same job cost the worker
+between 36 and 59 CPU s. Wall times are therefore compared with their own roofline: the worker's CPU
+seconds in that run, divided by eight.
+
+## Roofline
+
+The job reads 2.3 GB and writes 1.1 GB over loopback, which is well under a second of copying on eight
+cores. It is bound by the worker's CPU. At the best 36 CPU s the floor is 4.5 s, and 3 s would need 24.
+
+Worker CPU in one warm run of 53 s, from `perf record -C 0-11`:
+
+| Part | Share |
+|---|---|
+| DuckDB: zstd decompression of the input | 28% |
+| DuckDB: UTF-8 validation of the input | 5% |
+| DuckDB: the rest of the scan, the filter, the join, arithmetic and the result stream | 30% |
+| Java: the encoder, checksums and HTTP | 16% |
+| zstd compression of the output | 4% |
+| The kernel: page faults, reads of the fetched file and sockets | 7% |
+| libc, JNI, the JIT compiler and garbage collection | 10% |
+
+## Timeline
+
+One warm run before the changes, from temporary timestamps in each phase:
+
+| Milliseconds | Phase |
+|---|---|
+| 0 to 209 | Planning: engine start, listing, footers, analysis and three writes, none above a quarter |
+| 209 to 427 | 16 fetches at once; no slot computes |
+| 427 to 5,345 | All slots compute; later fetches and uploads are hidden |
+| 5,345 to 6,434 | The slots run out of work, one after another |
+| 6,434 to 6,723 | The last 33 MB upload, its record, and a 28 ms commit |
+
+Nothing was speculated. The gap is the tail: 34 attempts on 8 slots.
+
+## Changes
+
+**A small tail.** The files of the last round are split into batches of 40 MB, one row group here.
+Alternating jobs on one cluster, against `--batch-size` 160 MB:
+
+| | 32 equal batches | 24 large and 32 small |
+|---|---|---|
+| From the first idle slot to the version, s | 1.38, 1.59, 1.77 | 0.48, 0.50, 0.54 |
+| Wall time, s | 8.32, 7.09, 6.21, 8.53 | 9.34, 6.47, 6.54, 7.56 |
+| Wall time over roofline | 1.55, 1.41, 1.17, 1.31 | 1.52, 1.28, 1.20, 1.12 |
+
+The first row is from an earlier series with this change alone; the others also have the fetch limit. The
+first run on the right was also the first after warm-up. The price is 56 output files instead of 32, of
+the same total size. Replays are chosen by index, so they now repeat 3 batches and 4.7% of the
+bytes, where they repeated 2 and 6.3%; that is 1.5% less work.
+
+A job of one round, or of more than 20, keeps equal batches, and so does a key-local query.
+
+**A short last row group no longer becomes a batch.** The splitter measured each part from its own start,
+so 40 MB gave 160 batches instead of 128, and 80 MB gave 77 instead of 64. It now assigns row groups to
+fixed fractions of the file.
+
+**One large fetch at a time for each slot.** From the end of planning until all eight slots compute took
+147, 135 and 128 ms without the limit, and 216 (the first run after warm-up), 110 and 107 ms with it, on 16 files.
+Loopback is nearly as fast as memory; a real network should gain more, which was not measured.
+
+**Small batches reuse the input files of large ones**, up to eight times their size. Not measured alone.
+
+**The stores of a local cluster start with the JVM options of store-cpu.md.** Their CPU in the warm-up job
+was 33, 30, 32, 33 and 40 s without the options, and 32, 26, 17 and 21 s with them. These were separate
+clusters at different loads, so the gain is only likely.
+
+## What failed
+
+- **Small batches throughout.** One run each gave 9.4 s at 40 MB and 6.8 s at 80 MB, beside 7.8 s at 160 MB.
+  It also shrinks every output file, which readers pay for ever.
+- **Pushing the `IN` filter into the scan.** DuckDB uses it there only to skip row groups, and decodes all
+  4.3 million rows to keep a third. I expected a tenth of the CPU from late materialization. Mean thread CPU of 24
+  shuffled queries each: 917 ms as written, 953 with `(... IN ...) IS TRUE` in the input's view, 910 with the
+  query itself rewritten, and 1,011 with `list_position`. Pages are decompressed whole either way.
+- **Huge pages.** `glibc.malloc.hugetlb=1` gave 993 ms in the same series, and DuckDB's jemalloc is built without
+  them. `-XX:+UseParallelGC -XX:+UseTransparentHugePages` on the worker changed no share of the profile for the better.
+- **jemalloc's page faults**, about 4% of the worker's CPU. `allocator_background_threads` removed four fifths of them in
+  a small test whose threads exit, and doubled them in the worker: 1.3 to 1.4 million for a job, against 0.7.
+  `DUCKDB_JE_MALLOC_CONF=dirty_decay_ms:10000,narenas:2` gave 0.5 million, an estimated 1.5% of the CPU. It was not
+  adopted: it must be set outside the JVM, and two arenas were not tried on a large machine.
+
+## What remains
+
+About 0.5 s of a job is not computation: 170 ms of planning, 110 ms for the first fetch, half of a small
+batch of idle time for each slot, and 70 to 140 ms for the last upload and the commit. The rest needs less CPU, of
+which 63% is inside DuckDB. A large further gain would need another Parquet reader.
