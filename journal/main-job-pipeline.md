@@ -48,16 +48,18 @@ Alternating jobs on one cluster, against `--batch-size` 160 MB:
 
 | | 32 equal batches | 24 large and 32 small |
 |---|---|---|
-| From the first idle slot to the version, s | 1.38, 1.59, 1.77 | 0.48, 0.50, 0.54 |
+| From the first idle slot to the version, s | 1.85, 1.41, 1.01, 1.51 | 0.59, 0.52, 0.36, 0.52 |
 | Wall time, s | 8.32, 7.09, 6.21, 8.53 | 9.34, 6.47, 6.54, 7.56 |
 | Wall time over roofline | 1.55, 1.41, 1.17, 1.31 | 1.52, 1.28, 1.20, 1.12 |
 
-The first row is from an earlier series with this change alone; the others also have the fetch limit. The
-first run on the right was also the first after warm-up. The price is 56 output files instead of 32, of
+The right column also has the fetch limit, which affects only the start, and its first run was the first
+after warm-up. The price is 56 output files instead of 32, of
 the same total size. Replays are chosen by index, so they now repeat 3 batches and 4.7% of the
 bytes, where they repeated 2 and 6.3%; that is 1.5% less work.
 
-A job of one round, or of more than 20, keeps equal batches, and so does a key-local query.
+A job of one round, or of more than 20, keeps equal batches. So does a key-local query, because each
+further boundary of a key range can read a row group twice; `shipment_totals` (5.16, 5.22 and 5.83 s) therefore
+still has a tail of 0.9 s. Five files become 20 batches of one row group, and took 2.32, 2.42 and 2.60 s.
 
 **A short last row group no longer becomes a batch.** The splitter measured each part from its own start,
 so 40 MB gave 160 batches instead of 128, and 80 MB gave 77 instead of 64. It now assigns row groups to
@@ -65,7 +67,7 @@ fixed fractions of the file.
 
 **One large fetch at a time for each slot.** From the end of planning until all eight slots compute took
 147, 135 and 128 ms without the limit, and 216 (the first run after warm-up), 110 and 107 ms with it, on 16 files.
-Loopback is nearly as fast as memory; a real network should gain more, which was not measured.
+On 32 files it was 272, 231, 171 and 186 ms against 227, 150, 117 and 120 ms. Loopback is nearly as fast as memory; a real network should gain more, which was not measured.
 
 **Small batches reuse the input files of large ones**, up to eight times their size. Not measured alone.
 
