@@ -97,7 +97,7 @@ public final class BoundQuery {
    * Adds the columns that DuckDB's optimizer keeps. A batch sees NULL for a column that is not
    * read, so two independent analyses must agree that it is unused.
    */
-  private void addScannedColumns(Findings findings) {
+  void addScannedColumns(Findings findings) {
     JsonNode optimizedPlan;
     // The tables are empty, so their statistics would remove scans.
     engine.execute("SET disabled_optimizers = 'statistics_propagation,empty_result_pullup'");

@@ -330,4 +330,11 @@ class ClassifierTest {
             "6 days",
             "1 day");
   }
+
+@Test void optimizerAloneFindsTheColumnsThatAreRead() {
+ String sql = "WITH c AS (FROM e) SELECT sum(a.v) FROM c a JOIN c b USING (k) WHERE b.s > 'a' AND a.x IS NULL";
+ Findings findings = new Findings(INPUTS, "e");
+ new BoundQuery(engine, SelectStatement.parse(engine, sql), INPUTS).addScannedColumns(findings);
+ assertThat(findings.toAnalysis().columnsRead().get("e")).containsExactly("k", "s", "v", "x");
+}
 }
