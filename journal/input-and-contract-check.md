@@ -39,6 +39,9 @@ and a reducer cannot fetch it again. So the planner also asks DuckDB's optimizer
 scans, and reads the union. A miss now costs nothing unless both analyses make it. Pushdown is
 unchanged, and so are the columns of the three reference queries.
 
+The first version refused `x <> 'nan'`, because the optimized plan holds a folded NaN that is not
+JSON. The differential check found that; a plan that cannot be read now means all columns.
+
 ## Crashes and unclear errors
 
 | Fault | Fix |

@@ -40,8 +40,11 @@ final class PlanJson {
     try {
       return MAPPER.readTree(engine.query(call, row -> row.getString(1)).get(0));
     } catch (JsonProcessingException e) {
-      throw StagewriteException.ofInvalidInput(
-          "The SQL is too complex to analyze: %s", e.getOriginalMessage());
+      // The plan is too deep, or has a folded NaN, which DuckDB does not write as JSON.
+      return MAPPER
+          .createObjectNode()
+          .put("error", true)
+          .put("error_message", "it is too complex to analyze: " + e.getOriginalMessage());
     }
   }
 

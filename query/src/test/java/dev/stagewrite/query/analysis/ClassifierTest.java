@@ -331,10 +331,19 @@ class ClassifierTest {
             "1 day");
   }
 
-@Test void optimizerAloneFindsTheColumnsThatAreRead() {
- String sql = "WITH c AS (FROM e) SELECT sum(a.v) FROM c a JOIN c b USING (k) WHERE b.s > 'a' AND a.x IS NULL";
- Findings findings = new Findings(INPUTS, "e");
- new BoundQuery(engine, SelectStatement.parse(engine, sql), INPUTS).addScannedColumns(findings);
- assertThat(findings.toAnalysis().columnsRead().get("e")).containsExactly("k", "s", "v", "x");
-}
+  @Test
+  void optimizerAloneFindsTheColumnsThatAreRead() {
+    String sql =
+        "WITH c AS (FROM e) SELECT sum(a.v) FROM c a JOIN c b USING (k) WHERE b.s > 'a' AND a.x IS NULL";
+    Findings findings = new Findings(INPUTS, "e");
+    new BoundQuery(engine, SelectStatement.parse(engine, sql), INPUTS).addScannedColumns(findings);
+    assertThat(findings.toAnalysis().columnsRead().get("e")).containsExactly("k", "s", "v", "x");
+  }
+
+  @Test
+  void readsAllColumnsIfTheOptimizedPlanIsUnreadable() {
+    Analysis analysis = analyzeQuery("SELECT v FROM e WHERE x <> 'nan'");
+    assertThat(analysis.queryClass()).isEqualTo(QueryClass.ROW_LOCAL);
+    assertThat(analysis.columnsRead().get("e")).hasSameSizeAs(INPUTS.get("e"));
+  }
 }
