@@ -83,9 +83,26 @@ final class GroupStateMachine extends BaseStateMachine {
     bodyListener.handleStateLoaded();
   }
 
+  /**
+   * Returns an empty message for an entry that was not applied, and never throws: if Ratis gets an
+   * exception while the server is closing, its updater thread never ends, and the replica never
+   * reopens.
+   */
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-    LogEntryProto entry = transaction.getLogEntry();
+    if (failure == null) {
+      try {
+        return CompletableFuture.completedFuture(applyEntry(transaction.getLogEntry()));
+      } catch (RuntimeException e) {
+        reportFailure(e);
+      }
+    }
+    // The state now lacks an entry, so it must serve no read and no snapshot.
+    close();
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private Message applyEntry(LogEntryProto entry) {
     byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
     byte[] response =
         getState()
@@ -93,14 +110,18 @@ final class GroupStateMachine extends BaseStateMachine {
                 Codec.decodeBytes(content, WriteBatch.class), entry.getIndex(), bodyListener);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     bytesSinceSnapshot.addAndGet((long) content.length + ENTRY_OVERHEAD_BYTES);
-    return CompletableFuture.completedFuture(
-        Message.valueOf(UnsafeByteOperations.unsafeWrap(response)));
+    return Message.valueOf(UnsafeByteOperations.unsafeWrap(response));
   }
 
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
-    snapshots.writeSnapshot(getState().database(), applied);
+    try {
+      snapshots.writeSnapshot(getState().database(), applied);
+    } catch (RuntimeException e) {
+      // Ratis treats any other exception like one from applyTransaction.
+      throw new IOException("cannot write the snapshot at " + applied + ": " + e.getMessage(), e);
+    }
     return applied.getIndex();
   }
 

@@ -201,6 +201,10 @@ public final class RaftMember implements AutoCloseable {
               if (!reply.isSuccess()) {
                 throw Failures.convertFailure(reply.getException());
               }
+              if (reply.getMessage().getContent().isEmpty()) {
+                throw Failures.createUnavailable(
+                    "the replica of group " + groupIndex + " failed before it applied the batch");
+              }
               return reply.getMessage().getContent().toByteArray();
             });
   }
