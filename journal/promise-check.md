@@ -12,3 +12,66 @@ The simulation runs `core` alone, and the store has its own linearizability test
 - A job's base version is not taken from its plan. The client reads the pointer after the job is reported as running, which bounds it.
 - Expiry runs with `--older-than 0`, so a reader may lose a file legitimately. It then reads the pointer again, and the loss is a
   violation if its version is still retained.
+
+## The check can fail
+
+Besides the edited histories of `HistoryCheckerTest`, three defects were put into the product, one at a time. The short form of
+`PromisesTest` caught each in its first run.
+
+| Defect | Reported as |
+|---|---|
+| `ConflictChecker` accepts every base version | P4: an overwrite replaced rows newer than its base |
+| The catalog reuses an answer for 2 s | Catalog freshness |
+| `gc` keeps only the tagged and the last two versions | P6: a retained version lacks its manifest list |
+
+## One machine
+
+Four rounds are 28 faults. Other work loaded the machine. No run had a violation.
+
+| Product commit | Seed | Rounds | Jobs | Whole-table reads | Seconds |
+|---|---|---|---|---|---|
+| b7997c2 | 1 | short, pinned to 2 busy cores | 40 | 244 | 194 |
+| b7997c2 | 2 | 4 | 237 | 1,763 | 270 |
+| b7997c2 | 3 | 4 | 233 | 1,795 | 347 |
+| 091a51d | 4 | 4 | 219 | 1,641 | 220 |
+| 8c766e3 | 5 | 4 | 230 | 1,682 | 248 |
+| 8c766e3 | 1 | short | | | 47 |
+
+Five earlier attempts, of seeds 1 to 4, ended because a paused node had exited. The first guess, a stray signal from other work, was
+wrong. The runs were in the background of a shell, and a stopped process was terminated when that shell exited; two `sleep` processes
+reproduced it. The same seeds were then run again. The test now also fails if a node exits without an injected fault.
+
+## Separate machines
+
+Nine machines: three stores and the driver with 4 cores, two coordinators and three workers with 2. Stores, coordinators and workers were
+each killed, paused, partitioned both ways and one way, lost power (also all of a role at once), returned with an empty disk and with an
+old disk, had their disk filled to the last byte, and had their clocks moved by 3 to 6 hours and back. The driver's clock moved by 8 hours.
+
+| Commit | Seconds | Jobs | Whole-table reads | `gc` runs | History | Nodes |
+|---|---|---|---|---|---|---|
+| d5e5398 | 430 | 985 | 4,357 | 1,102 | No violation | One store stayed unready after its disk was freed |
+| d5e5398, one full disk only | 30 | 124 | | | No violation | The store recovered |
+| 8c766e3, each store's disk filled in turn | 495 | 1,362 | 5,599 | 1,379 | No violation | All recovered |
+
+Every job ended as committed or aborted. In the last run, commits paused for 15 to 25 s once: while a partition separated one store, one
+coordinator and one worker from the other nodes. The cause of that pause was not examined.
+
+## Found
+
+1. **One full store disk failed every job** (from reading; fixed in 1423c7f). The full node kept leading its groups and answered 507,
+   which clients do not retry. It now passes leadership on.
+2. **One store clock that was hours off stalled clients** (from reading; fixed in 426258b). The client had one clock offset for all
+   endpoints, so each correction made the next endpoint refuse. With two endpoints, `EndpointClockTest` did not finish in 8 s.
+3. **A replica never reopened after a full disk** (first run on separate machines; fixed in 8c766e3). The history was valid, because the
+   other two nodes served; the fault plan's readiness check found it. The log ended with an exception in Ratis's `StateMachineUpdater`.
+   By its source, if that happens after `close` has begun to join it, its own `close` does nothing and it loops for ever. No thread dump
+   of the hang was obtained. The state machine now reports a failure without throwing, and closes its database so that a state with a
+   skipped entry serves no read or snapshot. The last run had 11 such database failures and no hang.
+
+## Open
+
+- Ratis can still throw in that thread by itself on a full disk, as it did once in the last run, or when it loads a received snapshot. If
+  the replica is closing at that moment, it can hang as in 3 until the node is restarted. Its health check fails meanwhile, and no data is
+  lost. Closing only once the updater is idle would narrow that race further.
+- An active coordinator that reaches the store but no worker keeps its lease, so jobs wait until the partition ends.
+- The load has no rollback, no Spark job, no TLS and no multipart upload, and its jobs have at most about 20 batches.
