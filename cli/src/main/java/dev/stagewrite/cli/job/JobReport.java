@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code run} and {@code job follow} print.
  *
- * @param status committed or staged
+ * @param status committed, rolled_back or staged
  * @param version null unless the job is committed
  */
 record JobReport(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param replayCount the attempts beyond the first of each batch, under the current coordinator
  * @param zombieWriteCount the injected zombies that have written their files
  * @param commitLatencyMillis from the last batch's report to the end of the commit
- * @param result present if {@code phase} is COMMITTED
+ * @param result present if {@code phase} is COMMITTED or ROLLED_BACK
  * @param failure present if {@code phase} is FAILED or NOT_RUNNING
  */
 public record JobProgress(
@@ -33,6 +33,8 @@ public record JobProgress(
     RUNNING,
     COMMITTING,
     COMMITTED,
+    /** The job committed, and a rollback has since undone its version. */
+    ROLLED_BACK,
     /** Every batch is staged, and the submission asked for no commit. */
     STAGED,
     /** The job was aborted, or it stopped and can be resumed by another submission. */

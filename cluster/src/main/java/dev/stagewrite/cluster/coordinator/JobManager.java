@@ -12,6 +12,7 @@ import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
@@ -127,11 +128,34 @@ final class JobManager implements JobService {
       // A refused submission must not hide an earlier job with the same id.
       jobs.remove(entry.key(), job);
     }
-    return progress;
+    return detectRollback(progress);
   }
 
   @Override
   public JobProgress awaitProgress(JobKey key) {
+    return detectRollback(findProgress(key));
+  }
+
+  /** The commit stands whatever this read finds, so an unavailable store leaves it COMMITTED. */
+  private JobProgress detectRollback(JobProgress progress) {
+    CommitResult result = progress.result();
+    // A latency means that this coordinator committed the job, and a waiting client needs no
+    // further request.
+    if (result == null || progress.commitLatencyMillis() > 0) {
+      return progress;
+    }
+    try {
+      return Table.at(context.environment(), progress.key().table())
+              .loadHead()
+              .isRolledBack(result.version())
+          ? progress.withPhase(JobProgress.Phase.ROLLED_BACK, null)
+          : progress;
+    } catch (StagewriteException e) {
+      return progress;
+    }
+  }
+
+  private JobProgress findProgress(JobKey key) {
     ManagedJob job = jobs.get(key);
     JobProgress known = job == null ? null : job.awaitProgress(POLL_TIMEOUT);
     // Another process can still end a job that is staged, or that stopped after it was opened.

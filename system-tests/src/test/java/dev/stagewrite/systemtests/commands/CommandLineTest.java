@@ -151,6 +151,28 @@ class CommandLineTest {
         .isEqualTo(300);
   }
 
+  @Test
+  void reportsRollbackWhenJobIsRepeated() throws Exception {
+    String run = "run --input events=events --table undone --job-id ";
+    installation.runCommand(run + "first", "--sql", SQL).parseJson();
+    installation.runCommand(run + "second", "--sql", SQL).parseJson();
+    installation.runCommand("rollback --table undone --version 1").parseJson();
+    assertThat(
+            installation
+                .runCommand(run + "second", "--sql", SQL)
+                .parseJson()
+                .get("status")
+                .textValue())
+        .isEqualTo("rolled_back");
+    assertThat(
+            installation
+                .runCommand(run + "first", "--sql", SQL)
+                .parseJson()
+                .get("status")
+                .textValue())
+        .isEqualTo("committed");
+  }
+
   private static void assertRefusal(
       Installation.Outcome outcome, int expectedExitCode, String expectedText) {
     assertThat(outcome.errors()).contains(expectedText);
