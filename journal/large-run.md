@@ -57,6 +57,22 @@ time went into the first 35 s of a job, which staged about 50 batches; after tha
 - A node forwards a request for a key that it does not hold. That is 5 of 8 requests with 8 nodes and 61 of 64 with 64,
   so nearly every byte crosses the network twice.
 
+### A wrong guess: the choice of endpoints
+
+The store's logs had many abandoned HEAD requests. The client compared each endpoint with the fastest one, so under load
+it could avoid nearly all of them, and it probed each avoided one four times a second. It now compares with the median and
+has one limit for all probes. Both series were then repeated at `6f8b31f`, on other machines, in a cluster of 147:
+
+| Workers and store nodes, of 1 core | Batches | Wall time, s | Extra attempts |
+|---|---|---|---|
+| 8 and 8 | 64 | 51.6, 36.5, 39.8, 31.7 | 26, 10, 25, 20 |
+| 64 and 64 | 512 | 118.3, 78.1, 69.3 | 100, 108, 109 |
+
+The ratio was 47 and 57%, so neither the probes nor the delay of large clusters explains the miss. Forwarding, and the
+slowest of 64 uneven machines on the path of every worker, remain. Both series were also slower than before. The
+machines differed, but the extra attempts are 16 to 41% of the batches where 4% were injected: speculation on a
+saturated store, perhaps misled by the small batches at the end of the job, is the next thing to examine.
+
 ## 40 TB in an hour (extrapolated)
 
 The job needs 69 batches/s.
