@@ -34,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BodyMaintenanceTest {
   private static final byte[] VALUE = createValue(1, 5_000_000);
+  private static final StorageSettings FULL_DISK_SETTINGS =
+      createSettings(TestCluster.SETTINGS.scrubInterval(), Long.MAX_VALUE);
   @TempDir Path root;
   private TestCluster cluster;
 
@@ -45,6 +47,17 @@ class BodyMaintenanceTest {
   @AfterEach
   void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  private static StorageSettings createSettings(Duration scrubInterval, long reservedBytes) {
+    StorageSettings base = TestCluster.SETTINGS;
+    return new StorageSettings(
+        base.snapshotIntervalBytes(),
+        base.retainedEntryCount(),
+        base.deletionDelay(),
+        base.scanInterval(),
+        scrubInterval,
+        reservedBytes);
   }
 
   private void waitForFileCount(int count) {
@@ -101,15 +114,7 @@ class BodyMaintenanceTest {
 
   @Test
   void scrubRepairsCopyThatNobodyReads() throws IOException {
-    StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings =
-        new StorageSettings(
-            base.snapshotIntervalBytes(),
-            2,
-            base.deletionDelay(),
-            base.scanInterval(),
-            Duration.ofMillis(100),
-            base.reservedBytes());
+    cluster.settings = createSettings(Duration.ofMillis(100), TestCluster.SETTINGS.reservedBytes());
     cluster.startAll();
     Path copy = putReplicatedValue().get(2);
     corruptByte(copy, 3_000_000);
@@ -166,15 +171,7 @@ class BodyMaintenanceTest {
   @Test
   void oneFullDiskRefusesNoWrite() throws IOException {
     cluster.startNodes(1, 2);
-    StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings =
-        new StorageSettings(
-            base.snapshotIntervalBytes(),
-            2,
-            base.deletionDelay(),
-            base.scanInterval(),
-            base.scrubInterval(),
-            Long.MAX_VALUE);
+    cluster.settings = FULL_DISK_SETTINGS;
     cluster.startAll();
     for (String key : cluster.createKeys("key")) {
       cluster.putValue(0, key, new byte[1]);
@@ -189,15 +186,7 @@ class BodyMaintenanceTest {
     cluster.startAll();
     cluster.putValue(0, "key", VALUE);
     cluster.stopNodes(0, 1, 2);
-    StorageSettings base = TestCluster.SETTINGS;
-    cluster.settings =
-        new StorageSettings(
-            base.snapshotIntervalBytes(),
-            2,
-            base.deletionDelay(),
-            base.scanInterval(),
-            base.scrubInterval(),
-            Long.MAX_VALUE);
+    cluster.settings = FULL_DISK_SETTINGS;
     cluster.startAll();
     assertFails(
         507, cluster.startCall(0, store -> writeValue(store, "key", new byte[1], Condition.NONE)));
