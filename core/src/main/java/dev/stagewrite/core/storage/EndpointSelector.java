@@ -1,22 +1,19 @@
 package dev.stagewrite.core.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.stagewrite.core.storage.PlacementHint.Role;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Takes the endpoints that are not much slower than the median in turn. The others get only
- * background probes, so no caller waits for them. Thread-safe.
+ * Chooses the endpoint of a request: one that holds the key, is not much slower than the median,
+ * and has the fewest active requests, in that order of priority. Equal endpoints take turns. Slow
+ * and failed endpoints get background probes, so no caller waits for their recovery. Thread-safe.
  *
  * <p>The reference is the median, because under load nearly every endpoint is much slower than the
  * best one. Probes have one rate limit for all endpoints, so their number does not grow with the
@@ -37,6 +34,20 @@ final class EndpointSelector {
       new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLong nextProbeNanos;
 
+  /** The state of one endpoint, and its role for the key of the request. */
+  record Candidate(Role role, long latencyNanos, int activeRequestCount) {}
+
+  /** The classes of endpoints, from the most preferred to the least. */
+  private enum Rank {
+    LEADER,
+    REPLICA,
+    // A forwarder would have to wait for one of the slow replicas too.
+    SLOW_REPLICA,
+    FORWARDER,
+    SLOW_FORWARDER,
+    FAILED
+  }
+
   EndpointSelector(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     this.nextProbeNanos = new AtomicLong(nanoClock.getAsLong());
@@ -46,34 +57,72 @@ final class EndpointSelector {
    * Returns the index of the endpoint to call, and passes at most one avoided index to {@code
    * startProbe}.
    */
-  int selectEndpoint(long[] latencyNanos, IntConsumer startProbe) {
-    long[] answered =
-        Arrays.stream(latencyNanos)
-            .filter(latency -> latency < FAILURE_LATENCY_NANOS)
-            .sorted()
-            .toArray();
-    long limitNanos =
-        answered.length == 0
-            ? Long.MAX_VALUE
-            : Math.min(
-                FAILURE_LATENCY_NANOS - 1,
-                SLOWNESS_FACTOR * answered[(answered.length - 1) / 2] + SLOWNESS_MARGIN_NANOS);
-    Map<Boolean, List<Integer>> indexesByIsAvoided =
-        IntStream.range(0, latencyNanos.length)
-            .boxed()
-            .collect(Collectors.partitioningBy(index -> latencyNanos[index] > limitNanos));
-    List<Integer> avoidedIndexes = requireNonNull(indexesByIsAvoided.get(true));
-    long dueNanos = nextProbeNanos.get();
-    long nowNanos = nanoClock.getAsLong();
-    if (!avoidedIndexes.isEmpty()
-        && nowNanos - dueNanos >= 0
-        && nextProbeNanos.compareAndSet(dueNanos, nowNanos + PROBE_INTERVAL_NANOS)) {
-      startProbe.accept(takeNext(avoidedIndexes, nextProbeIndex));
+  int selectEndpoint(List<Candidate> candidates, IntConsumer startProbe) {
+    long limitNanos = computeLatencyLimit(candidates);
+    int[] avoidedIndexes = new int[candidates.size()];
+    int avoidedCount = 0;
+    int[] bestIndexes = new int[candidates.size()];
+    int bestCount = 0;
+    long bestCost = Long.MAX_VALUE;
+    for (int index = 0; index < candidates.size(); index++) {
+      Candidate candidate = candidates.get(index);
+      boolean isSlow = candidate.latencyNanos() > limitNanos;
+      if (isSlow) {
+        avoidedIndexes[avoidedCount++] = index;
+      }
+      long cost = computeCost(candidate, isSlow);
+      if (cost < bestCost) {
+        bestCost = cost;
+        bestCount = 0;
+      }
+      if (cost == bestCost) {
+        bestIndexes[bestCount++] = index;
+      }
     }
-    return takeNext(requireNonNull(indexesByIsAvoided.get(false)), nextIndex);
+    if (avoidedCount > 0 && acquireProbePermit()) {
+      startProbe.accept(takeNext(avoidedIndexes, avoidedCount, nextProbeIndex));
+    }
+    return takeNext(bestIndexes, bestCount, nextIndex);
   }
 
-  private static int takeNext(List<Integer> indexes, AtomicInteger counter) {
-    return indexes.get(Math.floorMod(counter.getAndIncrement(), indexes.size()));
+  private static long computeLatencyLimit(List<Candidate> candidates) {
+    long[] latencies = new long[candidates.size()];
+    int count = 0;
+    for (Candidate candidate : candidates) {
+      if (candidate.latencyNanos() < FAILURE_LATENCY_NANOS) {
+        latencies[count++] = candidate.latencyNanos();
+      }
+    }
+    Arrays.sort(latencies, 0, count);
+    return count == 0
+        ? Long.MAX_VALUE
+        : Math.min(
+            FAILURE_LATENCY_NANOS - 1,
+            SLOWNESS_FACTOR * latencies[(count - 1) / 2] + SLOWNESS_MARGIN_NANOS);
+  }
+
+  /** Returns a number that orders endpoints by rank, and then by their active requests. */
+  @SuppressWarnings("EnumOrdinal")
+  private static long computeCost(Candidate candidate, boolean isSlow) {
+    Rank rank =
+        candidate.latencyNanos() >= FAILURE_LATENCY_NANOS
+            ? Rank.FAILED
+            : switch (candidate.role()) {
+              case LEADER -> isSlow ? Rank.SLOW_REPLICA : Rank.LEADER;
+              case REPLICA -> isSlow ? Rank.SLOW_REPLICA : Rank.REPLICA;
+              case FORWARDER -> isSlow ? Rank.SLOW_FORWARDER : Rank.FORWARDER;
+            };
+    return ((long) rank.ordinal() << Integer.SIZE) + candidate.activeRequestCount();
+  }
+
+  private boolean acquireProbePermit() {
+    long dueNanos = nextProbeNanos.get();
+    long nowNanos = nanoClock.getAsLong();
+    return nowNanos - dueNanos >= 0
+        && nextProbeNanos.compareAndSet(dueNanos, nowNanos + PROBE_INTERVAL_NANOS);
+  }
+
+  private static int takeNext(int[] indexes, int count, AtomicInteger counter) {
+    return indexes[Math.floorMod(counter.getAndIncrement(), count)];
   }
 }

@@ -13,6 +13,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Clock;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -23,7 +24,9 @@ import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
 import org.apache.hc.core5.pool.PoolReusePolicy;
@@ -32,16 +35,18 @@ import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
-/** One address of a bucket, with its connections, its clock offset and its recent latency. */
+/** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
   final CloseableHttpClient client;
+  final AtomicInteger activeRequestCount = new AtomicInteger();
   private final PoolingHttpClientConnectionManager connections;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
+  private volatile PlacementHint placement = PlacementHint.ABSENT;
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
@@ -110,6 +115,17 @@ final class S3Endpoint {
 
   void recordFailure() {
     latencyNanos.set(EndpointSelector.FAILURE_LATENCY_NANOS);
+  }
+
+  PlacementHint getPlacement() {
+    return placement;
+  }
+
+  void recordPlacement(HttpResponse response) {
+    Header header = response.getFirstHeader(PlacementHint.HEADER_NAME);
+    if (header != null && !placement.header().equals(header.getValue())) {
+      placement = PlacementHint.parseHeader(header.getValue());
+    }
   }
 
   /** After one broken connection the idle ones are suspect, and each would cost a retry. */

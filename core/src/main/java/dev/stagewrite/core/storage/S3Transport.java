@@ -2,6 +2,8 @@ package dev.stagewrite.core.storage;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.EndpointSelector.Candidate;
+import dev.stagewrite.core.storage.PlacementHint.Role;
 import dev.stagewrite.core.storage.S3Call.ResponseReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,7 +79,7 @@ final class S3Transport implements AutoCloseable {
     AtomicInteger timeoutCount = new AtomicInteger();
     return retryPolicy.retryOn(
         ErrorCode.STORE_UNAVAILABLE,
-        () -> sendAttempt(chooseEndpoint(endpoints, call.location), call, reader, timeoutCount));
+        () -> sendAttempt(chooseEndpoint(endpoints, call), call, reader, timeoutCount));
   }
 
   private List<S3Endpoint> createEndpoints(String bucket) {
@@ -107,10 +110,27 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
-  private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, Location location) {
-    long[] latencies = endpoints.stream().mapToLong(S3Endpoint::getLatencyNanos).toArray();
+  private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call) {
+    if (endpoints.size() == 1) {
+      return endpoints.get(0);
+    }
+    // Multipart uploads and their parts are not stored under the key of the object.
+    boolean hasPlacement = !call.key.isEmpty() && call.parameters.isEmpty();
+    // Any replica transfers a body equally well. Other requests batch best at the leader.
+    boolean mayTransferBody = call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES;
+    int keyHash = PlacementHint.computeKeyHash(call.location);
+    List<Candidate> candidates = new ArrayList<>(endpoints.size());
+    for (S3Endpoint endpoint : endpoints) {
+      Role role = hasPlacement ? endpoint.getPlacement().getRole(keyHash) : Role.REPLICA;
+      candidates.add(
+          new Candidate(
+              role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
+              endpoint.getLatencyNanos(),
+              endpoint.activeRequestCount.get()));
+    }
     return endpoints.get(
-        selector.selectEndpoint(latencies, index -> startProbe(endpoints.get(index), location)));
+        selector.selectEndpoint(
+            candidates, index -> startProbe(endpoints.get(index), call.location)));
   }
 
   private void startProbe(S3Endpoint endpoint, Location location) {
@@ -137,6 +157,7 @@ final class S3Transport implements AutoCloseable {
             .stallTimeout()
             .multipliedBy(1L << Math.min(timeoutCount.get() / timeoutsPerDoubling, 6));
     long startNanos = System.nanoTime();
+    endpoint.activeRequestCount.incrementAndGet();
     try (StallTimer timer = new StallTimer(request, timeout)) {
       Payload payload = call.payload;
       if (payload != null) {
@@ -154,6 +175,7 @@ final class S3Transport implements AutoCloseable {
           endpoint.host,
           request,
           response -> {
+            endpoint.recordPlacement(response);
             if (response.getCode() >= 500) {
               endpoint.recordFailure();
             } else if (!call.key.isEmpty() && call.writtenBytes <= BUFFER_BYTES) {
@@ -200,6 +222,8 @@ final class S3Transport implements AutoCloseable {
                   : e.toString())
               + (isUntrusted ? "; check STAGEWRITE_TLS_CA" : ""),
           e);
+    } finally {
+      endpoint.activeRequestCount.decrementAndGet();
     }
   }
 

@@ -2,6 +2,8 @@ package dev.stagewrite.core.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.storage.EndpointSelector.Candidate;
+import dev.stagewrite.core.storage.PlacementHint.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +21,31 @@ class EndpointSelectorTest {
   private final List<Integer> probedIndexes = new ArrayList<>();
 
   private Set<Integer> selectRepeatedly(long... latencyNanos) {
+    return selectAmong(
+        LongStream.of(latencyNanos)
+            .mapToObj(latency -> new Candidate(Role.REPLICA, latency, 0))
+            .toArray(Candidate[]::new));
+  }
+
+  private Set<Integer> selectAmong(Candidate... candidates) {
     return IntStream.range(0, 200)
-        .mapToObj(unused -> selector.selectEndpoint(latencyNanos, probedIndexes::add))
+        .mapToObj(unused -> selector.selectEndpoint(List.of(candidates), probedIndexes::add))
         .collect(Collectors.toSet());
+  }
+
+  @Test
+  void prefersLeaderThenLeastLoadedReplicaThenForwarder() {
+    Candidate forwarder = new Candidate(Role.FORWARDER, MILLISECOND, 0);
+    Candidate replica = new Candidate(Role.REPLICA, MILLISECOND, 1);
+    Candidate busyReplica = new Candidate(Role.REPLICA, MILLISECOND, 2);
+    Candidate leader = new Candidate(Role.LEADER, MILLISECOND, 9);
+    Candidate slowLeader = new Candidate(Role.LEADER, 500 * MILLISECOND, 0);
+    Candidate failedLeader = new Candidate(Role.LEADER, FAILED, 0);
+    assertThat(selectAmong(forwarder, replica, leader)).containsOnly(2);
+    assertThat(selectAmong(forwarder, replica, busyReplica, replica, slowLeader))
+        .containsOnly(1, 3);
+    assertThat(selectAmong(forwarder, forwarder, slowLeader)).containsOnly(2);
+    assertThat(selectAmong(forwarder, forwarder, failedLeader)).containsOnly(0, 1);
   }
 
   @Test

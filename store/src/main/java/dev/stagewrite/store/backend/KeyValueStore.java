@@ -96,6 +96,12 @@ public interface KeyValueStore extends AutoCloseable {
    */
   record GroupHealth(int groupIndex, String role, long backlogEntryCount) {}
 
+  /** The groups of which this node holds a replica, and those that it currently leads. */
+  record Placement(int groupCount, List<Integer> heldGroups, List<Integer> ledGroups) {}
+
+  /** Returns this node's share of the keys at once. */
+  Placement getPlacement();
+
   /** Returns this node's state at once; may be called on any thread. */
   Health getHealth();
 

@@ -170,6 +170,19 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
+  public Placement getPlacement() {
+    return new Placement(
+        topology.getNodeCount(),
+        topology.getLocalGroups(),
+        localGroups.values().stream()
+            .map(LocalGroup::getHealth)
+            .filter(group -> group.role().equals("LEADER"))
+            .map(GroupHealth::groupIndex)
+            .sorted()
+            .toList());
+  }
+
+  @Override
   public Health getHealth() {
     Collection<LocalGroup> groups = new TreeMap<>(localGroups).values();
     return new Health(

@@ -25,6 +25,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Uploads uploads;
+  private final PlacementHeader placementHeader;
   private long dateSecond;
   private String date = "";
 
@@ -38,18 +39,25 @@ final class S3Handler implements Handler<HttpServerRequest> {
     reader = new ObjectReader(store, buckets);
     writer = new ObjectWriter(store, buckets, faults);
     uploads = new Uploads(store);
+    placementHeader = new PlacementHeader(store);
   }
 
   @Override
   public void handle(HttpServerRequest http) {
     long startNanos = System.nanoTime();
-    http.response()
-        .headersEndHandler(unused -> http.response().putHeader("Date", formatCurrentDate()));
+    HttpServerResponse response = http.response();
+    response.headersEndHandler(unused -> addDate(response));
     Operation operation = null;
     Future<Long> sentBytes;
     try {
       S3Request request = new S3Request(http);
       Signature signature = verifier.verifyRequest(request);
+      // Only authenticated clients learn the placement.
+      response.headersEndHandler(
+          unused -> {
+            addDate(response);
+            placementHeader.addTo(response);
+          });
       request.validateNames();
       operation = Operation.of(request);
       sentBytes = serveRequest(request, operation, signature);
@@ -60,9 +68,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
     sentBytes.onComplete(
         result -> {
           int status =
-              result.succeeded()
-                  ? http.response().getStatusCode()
-                  : sendError(http, result.cause());
+              result.succeeded() ? response.getStatusCode() : sendError(http, result.cause());
           metrics.recordRequest(
               routed,
               status,
@@ -193,12 +199,12 @@ final class S3Handler implements Handler<HttpServerRequest> {
   }
 
   /** Clients correct their clock skew from this header. */
-  private String formatCurrentDate() {
+  private void addDate(HttpServerResponse response) {
     long nowMillis = System.currentTimeMillis();
     if (nowMillis / 1000 != dateSecond) {
       dateSecond = nowMillis / 1000;
       date = Conditions.formatHttpDate(nowMillis);
     }
-    return date;
+    response.putHeader("Date", date);
   }
 }

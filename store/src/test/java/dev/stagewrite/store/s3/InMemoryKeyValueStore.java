@@ -39,6 +39,11 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public Placement getPlacement() {
+    return new Placement(1, List.of(0), List.of(0));
+  }
+
+  @Override
   public Health getHealth() {
     return new Health(isReady, 0, List.of(), 0);
   }

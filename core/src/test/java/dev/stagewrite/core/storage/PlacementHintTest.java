@@ -1,0 +1,35 @@
+package dev.stagewrite.core.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.storage.PlacementHint.Role;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementHintTest {
+  private static List<Role> listRoles(String header) {
+    return IntStream.range(4, 8).mapToObj(PlacementHint.parseHeader(header)::getRole).toList();
+  }
+
+  @Test
+  void derivesRoleFromGroupOfKey() {
+    assertThat(listRoles("v1 groups=4 holds=0,2,3 leads=2"))
+        .containsExactly(Role.REPLICA, Role.FORWARDER, Role.LEADER, Role.REPLICA);
+    assertThat(listRoles("v1 groups=4 holds=0,2,3 leads="))
+        .containsExactly(Role.REPLICA, Role.FORWARDER, Role.REPLICA, Role.REPLICA);
+  }
+
+  @Test
+  void ignoresInvalidHeaders() {
+    for (String header :
+        List.of(
+            "",
+            "v2 groups=4 holds=0 leads=0",
+            "v1 groups=0 holds=0 leads=0",
+            "v1 groups=-4 holds=0 leads=0",
+            "v1 groups=99999999999 holds=0 leads=0")) {
+      assertThat(listRoles(header)).as(header).containsOnly(Role.REPLICA);
+    }
+  }
+}
