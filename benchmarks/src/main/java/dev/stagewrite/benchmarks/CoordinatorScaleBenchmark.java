@@ -169,6 +169,7 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
                                         ? null
                                         : new WorkerMessage.Registration(
                                             "worker", 1, List.of(), List.of()),
+                                    List.of(),
                                     message.assignments().stream()
                                         .map(
                                             assignment ->

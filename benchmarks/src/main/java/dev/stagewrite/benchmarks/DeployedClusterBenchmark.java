@@ -7,6 +7,7 @@ import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.cli.job.ProgressBar;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobOpener;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Option;
 @Command(name = "deployed-cluster", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class DeployedClusterBenchmark implements Runnable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration ZOMBIE_TIMEOUT = Duration.ofSeconds(20);
   private final Environment environment = Environment.fromVariables(System.getenv());
   private final Set<String> readerAnswers = ConcurrentHashMap.newKeySet();
   private final LongAdder pollCount = new LongAdder();
@@ -116,33 +118,55 @@ public final class DeployedClusterBenchmark implements Runnable {
         QueryRequest.of(
                 JobOpener.generateJobId(), table.getLocation(), Workload.readInvoiceQuery(), inputs)
             .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
+    CoordinatorClient client = CoordinatorClient.fromVariables(System.getenv()).orElseThrow();
     long startNanos = System.nanoTime();
     AtomicLong plannedAtNanos = new AtomicLong();
     JobProgress progress;
     try (ProgressBar bar = ProgressBar.onStandardError()) {
       progress =
-          CoordinatorClient.fromVariables(System.getenv())
-              .orElseThrow()
-              .runJob(
-                  new JobSubmission(query, 0.04, zombieCount),
-                  bar.andThen(
-                      update -> {
-                        if (update.batchCount() > 0) {
-                          plannedAtNanos.compareAndSet(0, System.nanoTime());
-                        }
-                      }));
+          client.runJob(
+              new JobSubmission(query, 0.04, zombieCount),
+              bar.andThen(
+                  update -> {
+                    if (update.batchCount() > 0) {
+                      plannedAtNanos.compareAndSet(0, System.nanoTime());
+                    }
+                  }));
     }
     System.out.printf(
         Locale.ROOT,
-        "wall=%.1f s, of which planning=%.1f s, commit=%.0f ms, batches=%d, replays=%d, rows=%d, output=%d MB%n",
+        "wall=%.1f s, of which planning=%.1f s, commit=%.0f ms, batches=%d, extra attempts=%d %s, rows=%d, output=%d MB%n",
         (System.nanoTime() - startNanos) / 1e9,
         (plannedAtNanos.get() - startNanos) / 1e9,
         progress.commitLatencyMillis(),
         progress.batchCount(),
         progress.replayCount(),
+        progress.replayCountsByCause(),
         progress.rowCount(),
         progress.sizeBytes() / 1_000_000);
+    if (zombieCount > 0) {
+      awaitZombieWrites(client, progress);
+    }
     return requireNonNull(progress.result());
+  }
+
+  /** A zombie is lost with its worker, and a successor coordinator injects its own. */
+  private void awaitZombieWrites(CoordinatorClient client, JobProgress ended) {
+    int injectedCount = ended.replayCountsByCause().getOrDefault(ReplayCause.ZOMBIE, 0);
+    long startNanos = System.nanoTime();
+    int writeCount;
+    do {
+      environment.sleeper().sleep(POLL_INTERVAL);
+      writeCount = client.awaitProgress(ended.key()).zombieWriteCount();
+    } while (writeCount < injectedCount
+        && System.nanoTime() - startNanos < ZOMBIE_TIMEOUT.toNanos());
+    if (writeCount == 0) {
+      throw new IllegalStateException(
+          "No zombie wrote after the commit; zombieCount=" + zombieCount);
+    }
+    System.out.printf(
+        "%d zombies wrote their files and records after the commit; the last coordinator injected %d%n",
+        writeCount, injectedCount);
   }
 
   private CompletableFuture<Void> startLoop(Runnable step, LongAdder stepCount) {

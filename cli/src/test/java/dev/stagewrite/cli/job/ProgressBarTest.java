@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.storage.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class ProgressBarTest {
                 second,
                 2_500_000L * second,
                 second,
+                Map.of(),
                 0,
                 0,
                 null,

@@ -1,6 +1,9 @@
 package dev.stagewrite.cluster.api;
 
+import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.CommitResult;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCount the rows of the staged batches that the commit publishes
  * @param replayCount the attempts beyond the first of each batch, under the current coordinator
+ * @param replayCountsByCause the terms of {@code replayCount}
  * @param zombieWriteCount the injected zombies that have written their files
  * @param commitLatencyMillis from the last batch's report to the end of the commit
  * @param result present if {@code phase} is COMMITTED or ROLLED_BACK
@@ -22,6 +26,7 @@ public record JobProgress(
     long fileCount,
     long sizeBytes,
     int replayCount,
+    Map<ReplayCause, Integer> replayCountsByCause,
     int zombieWriteCount,
     double commitLatencyMillis,
     @Nullable CommitResult result,
@@ -43,13 +48,64 @@ public record JobProgress(
     NOT_RUNNING
   }
 
+  /** Accepts JSON without {@code replayCountsByCause}. */
+  public JobProgress {
+    replayCountsByCause = Objects.requireNonNullElse(replayCountsByCause, Map.of());
+  }
+
   /** Returns the progress of a job of which no batch is known. */
   public static JobProgress ofEmpty(JobKey key, Phase phase, @Nullable Failure failure) {
-    return new JobProgress(key, phase, 0, 0, 0, 0, 0, 0, 0, 0, null, failure);
+    return ofStaged(key, phase, 0, StagedTotals.ZERO, Map.of()).withPhase(phase, failure);
+  }
+
+  /** Returns the progress of a job that has no outcome. */
+  public static JobProgress ofStaged(
+      JobKey key,
+      Phase phase,
+      int batchCount,
+      StagedTotals totals,
+      Map<ReplayCause, Integer> replayCountsByCause) {
+    return new JobProgress(
+        key,
+        phase,
+        batchCount,
+        totals.batchCount(),
+        totals.rowCount(),
+        totals.fileCount(),
+        totals.sizeBytes(),
+        replayCountsByCause.values().stream().mapToInt(Integer::intValue).sum(),
+        replayCountsByCause,
+        0,
+        0,
+        null,
+        null);
   }
 
   /** Returns a copy in another phase. */
   public JobProgress withPhase(Phase nextPhase, @Nullable Failure cause) {
+    return withOutcome(nextPhase, zombieWriteCount, commitLatencyMillis, result, cause);
+  }
+
+  /** Returns a copy in the phase COMMITTED, with the counts of {@code commit}. */
+  public JobProgress withResult(CommitResult commit, double latencyMillis) {
+    StagedTotals totals =
+        new StagedTotals(
+            commit.batchCount(), commit.rowCount(), commit.fileCount(), commit.sizeBytes());
+    return ofStaged(key, phase, commit.batchCount(), totals, replayCountsByCause)
+        .withOutcome(Phase.COMMITTED, zombieWriteCount, latencyMillis, commit, null);
+  }
+
+  /** Returns a copy with another {@code zombieWriteCount}. */
+  public JobProgress withZombieWriteCount(int count) {
+    return withOutcome(phase, count, commitLatencyMillis, result, failure);
+  }
+
+  private JobProgress withOutcome(
+      Phase nextPhase,
+      int zombieCount,
+      double latencyMillis,
+      @Nullable CommitResult commit,
+      @Nullable Failure cause) {
     return new JobProgress(
         key,
         nextPhase,
@@ -59,44 +115,11 @@ public record JobProgress(
         fileCount,
         sizeBytes,
         replayCount,
-        zombieWriteCount,
-        commitLatencyMillis,
-        result,
-        cause);
-  }
-
-  /** Returns a copy in the phase COMMITTED, with the counts of {@code commit}. */
-  public JobProgress withResult(CommitResult commit, double latencyMillis) {
-    return new JobProgress(
-        key,
-        Phase.COMMITTED,
-        commit.batchCount(),
-        commit.batchCount(),
-        commit.rowCount(),
-        commit.fileCount(),
-        commit.sizeBytes(),
-        replayCount,
-        zombieWriteCount,
+        replayCountsByCause,
+        zombieCount,
         latencyMillis,
         commit,
-        null);
-  }
-
-  /** Returns a copy with another {@code zombieWriteCount}. */
-  public JobProgress withZombieWriteCount(int count) {
-    return new JobProgress(
-        key,
-        phase,
-        batchCount,
-        stagedBatchCount,
-        rowCount,
-        fileCount,
-        sizeBytes,
-        replayCount,
-        count,
-        commitLatencyMillis,
-        result,
-        failure);
+        cause);
   }
 
   /** Returns whether the coordinator has stopped working on the job. */

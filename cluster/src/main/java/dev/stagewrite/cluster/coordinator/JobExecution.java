@@ -10,7 +10,6 @@ import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -110,20 +109,12 @@ final class JobExecution implements JobListener {
   }
 
   JobProgress getProgress() {
-    StagedTotals totals = committer.getStagedTotals();
-    return new JobProgress(
+    return JobProgress.ofStaged(
         entry.key(),
         isFinishing.get() ? JobProgress.Phase.COMMITTING : JobProgress.Phase.RUNNING,
         job.getPlan().batchCount(),
-        totals.batchCount(),
-        totals.rowCount(),
-        totals.fileCount(),
-        totals.sizeBytes(),
-        context.scheduler().getReplayCount(schedule),
-        0,
-        0,
-        null,
-        null);
+        committer.getStagedTotals(),
+        context.scheduler().getReplayCounts(schedule));
   }
 
   ScheduleStatus getScheduleStatus() {

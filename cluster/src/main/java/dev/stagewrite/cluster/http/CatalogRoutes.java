@@ -6,8 +6,10 @@ import dev.stagewrite.core.ErrorCode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
@@ -80,35 +82,21 @@ final class CatalogRoutes {
                                     name ->
                                         Stream.concat(parent.stream(), Stream.of(name)).toList())
                                 .toList())));
-    router
-        .route(NAMESPACE_PATH)
-        .method(HttpMethod.GET)
-        .method(HttpMethod.HEAD)
+    addReadRoute(router, NAMESPACE_PATH)
         .handler(
-            context ->
-                sendChildren(
-                    context,
-                    context.pathParam("namespace"),
-                    (namespace, children) ->
-                        Map.of("namespace", namespace, "properties", Map.of())));
+            createNamespaceHandler(
+                (namespace, children) -> Map.of("namespace", namespace, "properties", Map.of())));
     router
         .get(NAMESPACE_PATH + "/tables")
         .handler(
-            context ->
-                sendChildren(
-                    context,
-                    context.pathParam("namespace"),
-                    (namespace, children) ->
-                        Map.of(
-                            "identifiers",
-                            children.tables().stream()
-                                .map(name -> Map.of("namespace", namespace, "name", name))
-                                .toList())));
-    router
-        .route(TABLE_PATH)
-        .method(HttpMethod.GET)
-        .method(HttpMethod.HEAD)
-        .handler(this::sendTable);
+            createNamespaceHandler(
+                (namespace, children) ->
+                    Map.of(
+                        "identifiers",
+                        children.tables().stream()
+                            .map(name -> Map.of("namespace", namespace, "name", name))
+                            .toList())));
+    addReadRoute(router, TABLE_PATH).handler(this::sendTable);
     router
         .route(PATH_PREFIX + "*")
         .handler(
@@ -154,6 +142,15 @@ final class CatalogRoutes {
           }
           loadTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         });
+  }
+
+  private static Route addReadRoute(Router router, String path) {
+    return router.route(path).method(HttpMethod.GET).method(HttpMethod.HEAD);
+  }
+
+  private Handler<RoutingContext> createNamespaceHandler(
+      BiFunction<List<String>, TableCatalog.Children, Object> createResponse) {
+    return context -> sendChildren(context, context.pathParam("namespace"), createResponse);
   }
 
   private void sendChildren(

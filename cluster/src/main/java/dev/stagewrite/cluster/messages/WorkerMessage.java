@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.messages;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.job.Fragment;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,15 @@ import org.jspecify.annotations.Nullable;
 public record WorkerMessage(
     long epoch,
     @Nullable Registration registration,
+    List<InputSize> inputSizes,
     List<Computed> computed,
     List<Report> reports,
     boolean isDraining) {
+  /** Accepts JSON without {@code inputSizes}. */
+  public WorkerMessage {
+    inputSizes = Objects.requireNonNullElse(inputSizes, List.of());
+  }
+
   /**
    * The whole state of a worker, from which a coordinator adopts the attempts that its predecessor
    * assigned.
@@ -27,6 +34,9 @@ public record WorkerMessage(
    */
   public record Registration(
       String name, int slotCount, List<Assignment> pending, List<Assignment> uploading) {}
+
+  /** The size of an attempt's input, from which the coordinator derives its expected duration. */
+  public record InputSize(long assignmentId, long sizeBytes) {}
 
   /**
    * An attempt has released its slot, and is uploading.

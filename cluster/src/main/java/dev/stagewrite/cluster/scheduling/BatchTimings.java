@@ -3,38 +3,48 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 
 /**
- * What the recent batches of one job took, and the prefetch depth and straggler threshold that
- * follow from it.
+ * What the recent batches of one stage of a job took, and the prefetch depth and straggler
+ * threshold that follow from it. Durations are stored per byte of input, because the batches differ
+ * in size.
  */
 final class BatchTimings {
   private static final int MINIMUM_DEPTH = 2;
   private static final int MAXIMUM_DEPTH = 32;
   private static final double PREFETCH_BYTES_PER_SLOT = 256e6;
-  private static final double STRAGGLER_FACTOR = 1.5;
-  private static final double STRAGGLER_MARGIN_NANOS = 100e6;
-  private final RollingMedian computeNanos = new RollingMedian(1);
-  private final RollingMedian latencyNanos = new RollingMedian(0);
-  private final RollingMedian inputBytes = new RollingMedian(1);
 
-  /** Until a batch has finished, an attempt is a straggler after one and a half minutes. */
-  private final RollingMedian attemptNanos = new RollingMedian(60e9);
+  /** The input size that takes about as long as a batch's requests and statements. */
+  private static final double FIXED_COST_BYTES = 2e6;
+
+  private static final double STRAGGLER_FACTOR = 2;
+  private static final double STRAGGLER_MARGIN_NANOS = 100e6;
+  private static final double INITIAL_STRAGGLER_THRESHOLD_NANOS = 90e9;
+  private final RollingQuartiles costBytes = new RollingQuartiles(FIXED_COST_BYTES);
+  private final RollingQuartiles computeNanosPerByte = new RollingQuartiles(1);
+
+  /** The round trip to the worker, and the fetch. */
+  private final RollingQuartiles latencyNanosPerByte = new RollingQuartiles(0);
+
+  /** From taking a slot until the report. */
+  private final RollingQuartiles attemptNanosPerByte = new RollingQuartiles(0);
 
   /**
-   * Adds the sample of an attempt that was assigned {@code elapsedNanos} ago, and returns how many
-   * times slower than the median it computed.
+   * Adds the sample of an attempt that has released its slot, and returns how many times slower
+   * than the median it computed.
    */
-  double addComputed(WorkerMessage.Computed computed, long elapsedNanos) {
-    computeNanos.addSample((double) Math.max(1, computed.computeNanos()));
-    latencyNanos.addSample(
-        (double) Math.max(0, elapsedNanos - computed.computeNanos() - computed.waitNanos()));
-    inputBytes.addSample((double) Math.max(1, computed.inputSizeBytes()));
-    return (double) computed.computeNanos()
-        / computeNanos.getMedian()
-        / Math.max(1, (double) computed.inputSizeBytes() / inputBytes.getMedian());
+  double addComputed(Delivery attempt, WorkerMessage.Computed computed, long nowNanos) {
+    double cost = getCostBytes(attempt);
+    double computeSample = (double) Math.max(1, computed.computeNanos()) / cost;
+    long latencyNanos =
+        nowNanos - attempt.assignedAtNanos - computed.computeNanos() - computed.waitNanos();
+    costBytes.addSample(cost);
+    computeNanosPerByte.addSample(computeSample);
+    latencyNanosPerByte.addSample((double) Math.max(0, latencyNanos) / cost);
+    return computeSample / computeNanosPerByte.getMedian();
   }
 
-  void addAttemptDuration(long nanos) {
-    attemptNanos.addSample((double) nanos);
+  void addStaged(Delivery attempt, long nowNanos) {
+    attemptNanosPerByte.addSample(
+        (double) (nowNanos - attempt.startedAtNanos) / getCostBytes(attempt));
   }
 
   /**
@@ -42,12 +52,42 @@ final class BatchTimings {
    * of the next ones.
    */
   int getDepth() {
-    double neededDepth = 1 + Math.ceil(2 * latencyNanos.getMedian() / computeNanos.getMedian());
-    double limit = Math.min(MAXIMUM_DEPTH, PREFETCH_BYTES_PER_SLOT / inputBytes.getMedian());
+    double neededDepth =
+        1 + Math.ceil(2 * latencyNanosPerByte.getMedian() / computeNanosPerByte.getMedian());
+    double limit = Math.min(MAXIMUM_DEPTH, PREFETCH_BYTES_PER_SLOT / costBytes.getMedian());
     return Math.max(MINIMUM_DEPTH, (int) Math.min(neededDepth, limit));
   }
 
-  long getStragglerThresholdNanos() {
-    return (long) (STRAGGLER_FACTOR * attemptNanos.getMedian() + STRAGGLER_MARGIN_NANOS);
+  /**
+   * Returns the running time from which {@code attempt} is an outlier, given its size and its
+   * worker's speed. A saturated store widens the distribution, and so raises the threshold.
+   */
+  double getStragglerThresholdNanos(Delivery attempt) {
+    if (attemptNanosPerByte.isEmpty()) {
+      return INITIAL_STRAGGLER_THRESHOLD_NANOS;
+    }
+    double nanosPerByte =
+        Math.max(
+                STRAGGLER_FACTOR * attemptNanosPerByte.getMedian(),
+                attemptNanosPerByte.getOutlierBound())
+            + latencyNanosPerByte.getMedian()
+            + Math.max(0, attempt.worker.getSlowdown() - 1) * computeNanosPerByte.getMedian();
+    return nanosPerByte * getCostBytes(attempt) + STRAGGLER_MARGIN_NANOS;
+  }
+
+  /**
+   * Returns whether a median worker would fetch and compute the batch before the worker of {@code
+   * attempt} has computed it.
+   */
+  boolean isRestartFaster(Delivery attempt, long nowNanos) {
+    double savedNanosPerByte =
+        (attempt.worker.getSlowdown() - 1) * computeNanosPerByte.getMedian()
+            - latencyNanosPerByte.getMedian();
+    return (double) (nowNanos - attempt.startedAtNanos) < savedNanosPerByte * getCostBytes(attempt);
+  }
+
+  private double getCostBytes(Delivery attempt) {
+    Long sizeBytes = attempt.inputSizeBytes;
+    return sizeBytes == null ? costBytes.getMedian() : sizeBytes.doubleValue() + FIXED_COST_BYTES;
   }
 }

@@ -23,6 +23,12 @@ final class Delivery {
   /** Whether a predecessor assigned it, so that its times are no samples. */
   boolean isAdopted;
 
+  /** Whether it duplicates a straggler. */
+  boolean isSpeculative;
+
+  /** Null until the worker has reported it. */
+  @Nullable Long inputSizeBytes;
+
   /** Null while the job of an adopted delivery is not loaded. */
   @Nullable JobSchedule job;
 

@@ -1,11 +1,10 @@
 package dev.stagewrite.cluster.scheduling;
 
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,13 +12,21 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Hands batches to workers: fairly between jobs, idle slots before prefetch, and at a job's tail by
  * moving and duplicating attempts.
  */
 final class Dispatcher {
+  /**
+   * Speculation starts with this many unassigned batches left. An earlier straggler may still
+   * finish in time, and the duplicate of a large batch must start before the small last ones.
+   */
+  private static final int TAIL_BATCHES_PER_SLOT = 4;
+
+  /** The share of all slots that a job's duplicates of overdue attempts may occupy. */
+  private static final double SPECULATION_FRACTION = 0.1;
+
   /** The scheduled jobs, least recently served first. */
   final List<JobSchedule> jobs = new ArrayList<>();
 
@@ -46,7 +53,7 @@ final class Dispatcher {
     }
   }
 
-  /** Fills all workers evenly, then uses the slots that stay idle to shorten the tail. */
+  /** Fills all workers evenly, then shortens the tails of the jobs. */
   void fillAllWorkers(long nowNanos) {
     if (jobs.isEmpty()) {
       return;
@@ -60,8 +67,11 @@ final class Dispatcher {
             .toList();
     if (!idleWorkers.isEmpty()) {
       moveWaitingBatches(idleWorkers, nowNanos);
-      for (JobSchedule job : jobs) {
-        speculateOnStragglers(job, idleWorkers, nowNanos);
+    }
+    int slotCount = workers.stream().mapToInt(worker -> worker.slotCount).sum();
+    for (JobSchedule job : jobs) {
+      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount && !job.isCommitterBehind()) {
+        speculateOnStragglers(job, SPECULATION_FRACTION * slotCount, nowNanos);
       }
     }
   }
@@ -114,15 +124,7 @@ final class Dispatcher {
         }
         WorkerSession source = sources.remove();
         if (job != null && jobs.contains(job)) {
-          Assignment moved = delivery.assignment;
-          assignWork(
-              job,
-              new JobSchedule.Work(
-                  moved.batchIndex(), moved.kind(), moved.mayBeStaged(), moved.delayMillis()),
-              target,
-              nowNanos);
-          cancelDelivery(delivery, nowNanos);
-          counters.incrementCount(EventCounters.Event.MOVED_ATTEMPTS);
+          moveDelivery(job, delivery, target, nowNanos);
           if (source.countWaiting() > 0) {
             sources.add(source);
           }
@@ -131,40 +133,60 @@ final class Dispatcher {
     }
   }
 
-  private void speculateOnStragglers(
-      JobSchedule job, List<WorkerSession> idleWorkers, long nowNanos) {
-    Deque<WorkerSession> targets =
-        idleWorkers.stream()
-            .filter(worker -> !job.failures.isAvoided(worker))
-            .collect(Collectors.toCollection(ArrayDeque::new));
+  private void moveDelivery(
+      JobSchedule job, Delivery delivery, WorkerSession target, long nowNanos) {
+    Assignment moved = delivery.assignment;
+    assignWork(
+                job,
+                new JobSchedule.Work(
+                    moved.batchIndex(), moved.kind(), moved.mayBeStaged(), moved.delayMillis()),
+                target,
+                nowNanos)
+            .isSpeculative =
+        delivery.isSpeculative;
+    cancelDelivery(delivery, nowNanos);
+    counters.incrementCount(EventCounters.Event.MOVED_ATTEMPTS);
+  }
+
+  private void speculateOnStragglers(JobSchedule job, double attemptLimit, long nowNanos) {
+    long speculativeCount = job.countSpeculativeAttempts(nowNanos);
     for (Delivery straggler : job.findStragglers(nowNanos)) {
-      while (!targets.isEmpty() && !targets.element().hasIdleSlot()) {
-        targets.remove();
+      WorkerSession source = straggler.worker;
+      boolean hasSlowWorker = job.isDelayedBySlowWorker(straggler, nowNanos);
+      if (!hasSlowWorker && (double) speculativeCount >= attemptLimit) {
+        continue;
       }
-      // Another worker is preferred, but a request that hangs can also be overtaken on the same
-      // one.
-      targets.stream()
-          .filter(worker -> worker.hasIdleSlot() && !worker.equals(straggler.worker))
-          .findFirst()
-          .or(() -> Optional.ofNullable(targets.peek()))
-          .filter(
-              target ->
-                  !(target.isSlow()
-                      && straggler.worker.isSlow()
-                      && straggler.worker.isComputing(straggler)))
-          .ifPresent(
-              target -> {
-                assignWork(
-                    job,
-                    job.createRepeatedWork(straggler.assignment.batchIndex()),
-                    target,
-                    nowNanos);
-                counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
-              });
+      // A request that hangs can also be overtaken on the same worker.
+      WorkerSession target = findTarget(job, source).orElse(source);
+      if ((hasSlowWorker && target.isSlow()) || (target.equals(source) && !source.hasIdleSlot())) {
+        continue;
+      }
+      JobSchedule.Work work =
+          job.createRepeatedWork(
+              straggler.assignment.batchIndex(),
+              hasSlowWorker ? ReplayCause.SLOW_WORKER : ReplayCause.STRAGGLER);
+      assignWork(job, work, target, nowNanos).isSpeculative = true;
+      speculativeCount++;
+      counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
+      if (source.isComputing(straggler)
+          && source.countWaiting() > 0
+          && job.equals(source.getLastWaiting().job)) {
+        findTarget(job, source)
+            .ifPresent(next -> moveDelivery(job, source.getLastWaiting(), next, nowNanos));
+      }
     }
   }
 
-  private void assignWork(
+  /** Returns the worker other than {@code source} that would finish another attempt first. */
+  private Optional<WorkerSession> findTarget(JobSchedule job, WorkerSession source) {
+    return workers.stream()
+        .filter(
+            worker ->
+                worker.isAvailable() && !worker.equals(source) && !job.failures.isAvoided(worker))
+        .min(Comparator.comparingDouble(WorkerSession::estimateFinishTime));
+  }
+
+  private Delivery assignWork(
       JobSchedule job, JobSchedule.Work work, WorkerSession worker, long nowNanos) {
     Assignment assignment =
         new Assignment(
@@ -175,7 +197,8 @@ final class Dispatcher {
             work.mayBeStaged(),
             work.delayMillis(),
             job.inputs.findInput(work.batchIndex()));
-    Delivery delivery = new Delivery(assignment, worker, job.timings.getDepth(), nowNanos);
+    Delivery delivery =
+        new Delivery(assignment, worker, job.getTimings(work.batchIndex()).getDepth(), nowNanos);
     delivery.job = job;
     job.load += delivery.load;
     job.addAttempt(delivery);
@@ -183,6 +206,7 @@ final class Dispatcher {
     worker.enqueueAssignment(assignment);
     workersWithDirectives.add(worker);
     counters.incrementCount(EventCounters.Event.ASSIGNED_ATTEMPTS);
+    return delivery;
   }
 
   /** Forgets a delivery, and queues its batch if that is still needed. */

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.core.commit.Committer;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,6 @@ public final class JobSchedule {
   final PlanKey plan;
   final JobListener listener;
   final BatchInputs inputs;
-  final BatchTimings timings = new BatchTimings();
   final FailureTracker failures = new FailureTracker();
 
   /** The sum of the loads of the job's deliveries that have yet to compute. */
@@ -41,6 +42,9 @@ public final class JobSchedule {
   int collectingCount;
   private final InjectedFaults faults;
   private final int intermediateBatchCount;
+  private final BatchTimings intermediateTimings = new BatchTimings();
+  private final BatchTimings resultTimings = new BatchTimings();
+  private final Map<ReplayCause, Integer> replayCounts = new EnumMap<>(ReplayCause.class);
   private final BitSet missingIndexes;
   private final Map<Integer, List<Delivery>> deliveriesByIndex = new HashMap<>();
   private final Deque<Integer> retryQueue = new ArrayDeque<>();
@@ -49,7 +53,6 @@ public final class JobSchedule {
   private int cursor;
   private int lookupLimit;
   private boolean isExchangeStaged;
-  private int replayCount;
 
   /** An assignment without its id. */
   record Work(int batchIndex, Assignment.Kind kind, boolean mayBeStaged, long delayMillis) {}
@@ -80,18 +83,20 @@ public final class JobSchedule {
 
   /** Removes and returns the next batch that {@code worker} may run. */
   @Nullable Work pollWork(WorkerSession worker, long nowNanos) {
-    if (collectingCount >= COLLECTION_LIMIT || failures.isBackingOff(worker, nowNanos)) {
+    if (isCommitterBehind() || failures.isBackingOff(worker, nowNanos)) {
       return null;
     }
     while (!retryQueue.isEmpty() && !failures.isAvoided(worker)) {
       int index = retryQueue.remove();
       if (needsAttempt(index)) {
-        return createRepeatedWork(index);
+        return createRepeatedWork(index, ReplayCause.REDELIVERY);
       }
     }
     if (!injectedQueue.isEmpty()) {
-      replayCount++;
-      return injectedQueue.remove();
+      Work work = injectedQueue.remove();
+      countReplay(
+          work.kind() == Assignment.Kind.ZOMBIE ? ReplayCause.ZOMBIE : ReplayCause.INJECTED);
+      return work;
     }
     for (int index = missingIndexes.nextSetBit(cursor);
         index >= 0 && isRunnable(index) && inputs.prepareInput(index);
@@ -118,13 +123,32 @@ public final class JobSchedule {
   }
 
   /** Returns a redelivery or a speculative attempt. */
-  Work createRepeatedWork(int index) {
-    replayCount++;
+  Work createRepeatedWork(int index, ReplayCause cause) {
+    countReplay(cause);
     return new Work(
         index,
         failures.needsIsolation(index) ? Assignment.Kind.ISOLATED : Assignment.Kind.REGULAR,
         true,
         0);
+  }
+
+  private void countReplay(ReplayCause cause) {
+    replayCounts.merge(cause, 1, Integer::sum);
+  }
+
+  BatchTimings getTimings(int index) {
+    return index < intermediateBatchCount ? intermediateTimings : resultTimings;
+  }
+
+  /** Returns an upper bound of the batches of the current stage that were never assigned. */
+  int countUnassigned() {
+    int stageLimit =
+        isRunnable(intermediateBatchCount) ? missingIndexes.length() : intermediateBatchCount;
+    return Math.max(0, stageLimit - cursor);
+  }
+
+  boolean isCommitterBehind() {
+    return collectingCount >= COLLECTION_LIMIT;
   }
 
   private boolean isRunnable(int index) {
@@ -194,9 +218,7 @@ public final class JobSchedule {
               && attempts.stream()
                   .allMatch(
                       attempt ->
-                          (attempts.size() == 1
-                                  && attempt.worker.isSlow()
-                                  && attempt.worker.isComputing(attempt))
+                          (attempts.size() == 1 && isDelayedBySlowWorker(attempt, nowNanos))
                               || isOverdue(attempt, attempts.size(), nowNanos))) {
             stragglers.add(attempts.get(attempts.size() - 1));
           }
@@ -205,12 +227,28 @@ public final class JobSchedule {
     return stragglers;
   }
 
+  /** Counts the speculative attempts that are running and are not stragglers themselves. */
+  long countSpeculativeAttempts(long nowNanos) {
+    return deliveriesByIndex.values().stream()
+        .flatMap(List::stream)
+        .filter(attempt -> attempt.isSpeculative && !isOverdue(attempt, 1, nowNanos))
+        .count();
+  }
+
+  boolean isDelayedBySlowWorker(Delivery attempt, long nowNanos) {
+    return attempt.worker.isSlow()
+        && attempt.worker.isComputing(attempt)
+        && getTimings(attempt.assignment.batchIndex()).isRestartFaster(attempt, nowNanos);
+  }
+
   private boolean isOverdue(Delivery attempt, int attemptCount, long nowNanos) {
     long allowanceNanos =
         attempt.assignment.kind() == Assignment.Kind.ISOLATED ? PROCESS_START_NANOS : 0;
     return attempt.hasStarted
-        && nowNanos - attempt.startedAtNanos
-            > timings.getStragglerThresholdNanos() * attemptCount * attemptCount + allowanceNanos;
+        && (double) (nowNanos - attempt.startedAtNanos - allowanceNanos)
+            > getTimings(attempt.assignment.batchIndex()).getStragglerThresholdNanos(attempt)
+                * attemptCount
+                * attemptCount;
   }
 
   public String getPlanId() {
@@ -221,8 +259,8 @@ public final class JobSchedule {
     return cursor;
   }
 
-  int getReplayCount() {
-    return replayCount;
+  Map<ReplayCause, Integer> getReplayCounts() {
+    return new EnumMap<>(replayCounts);
   }
 
   ScheduleStatus getStatus(long nowNanos) {

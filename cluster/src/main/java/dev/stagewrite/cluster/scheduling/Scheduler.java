@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
@@ -11,6 +12,7 @@ import dev.stagewrite.core.job.Fragment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -158,9 +160,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     return job.getCursor();
   }
 
-  /** Returns the number of attempts beyond the first of each batch. */
-  public synchronized int getReplayCount(JobSchedule job) {
-    return job.getReplayCount();
+  /** Returns the numbers of attempts beyond the first of each batch. */
+  public synchronized Map<ReplayCause, Integer> getReplayCounts(JobSchedule job) {
+    return job.getReplayCounts();
   }
 
   /** Returns the missing batches and the stragglers of a job. */
@@ -253,13 +255,23 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     if (worker.isUnresponsive) {
       restoreDeliveries(worker, nowNanos);
     }
+    for (WorkerMessage.InputSize inputSize : message.inputSizes()) {
+      Delivery delivery = worker.deliveries.get(inputSize.assignmentId());
+      if (delivery != null) {
+        delivery.inputSizeBytes = inputSize.sizeBytes();
+      }
+    }
     for (WorkerMessage.Computed computed : message.computed()) {
       Delivery delivery = worker.deliveries.get(computed.assignmentId());
       if (delivery != null) {
         worker.releaseSlot(delivery, nowNanos);
+        delivery.inputSizeBytes = computed.inputSizeBytes();
         if (delivery.job != null && !delivery.isAdopted) {
           worker.addSlowdown(
-              delivery.job.timings.addComputed(computed, nowNanos - delivery.assignedAtNanos));
+              delivery
+                  .job
+                  .getTimings(delivery.assignment.batchIndex())
+                  .addComputed(delivery, computed, nowNanos));
         }
       }
     }
@@ -296,7 +308,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     int batchIndex = delivery.assignment.batchIndex();
     Failure failure = report.failure();
     if (delivery.assignment.kind() == Assignment.Kind.ZOMBIE) {
-      if (failure == null) {
+      // A draining worker returns its zombies before they write.
+      if (failure == null && !delivery.worker.isDraining) {
         zombieListener.accept(delivery.assignment.plan().job());
       }
     } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
@@ -326,7 +339,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     if (!wasAlreadyStaged) {
       job.failures.forgetWorker(delivery.worker);
       if (!delivery.isAdopted) {
-        job.timings.addAttemptDuration(nowNanos - delivery.startedAtNanos);
+        job.getTimings(batchIndex).addStaged(delivery, nowNanos);
       }
     }
     for (Delivery other : job.getAttempts(batchIndex)) {

@@ -58,6 +58,15 @@ final class WorkerSession {
     return isAvailable() && load < slotCount * Delivery.SLOT_LOAD;
   }
 
+  /** Returns when one more attempt would have computed, in median compute times. */
+  double estimateFinishTime() {
+    return Math.max(1, slowdown) * (hasIdleSlot() ? 1 : 1 + (waiting.size() + 1.0) / slotCount);
+  }
+
+  double getSlowdown() {
+    return slowdown;
+  }
+
   boolean isSlow() {
     return slowdown > SLOW_FACTOR;
   }

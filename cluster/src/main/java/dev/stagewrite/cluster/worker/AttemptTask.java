@@ -27,6 +27,7 @@ final class AttemptTask {
   private final Assignment assignment;
   private final WorkerResources resources;
   private final Consumer<WorkerMessage.Computed> computedListener;
+  private final Consumer<WorkerMessage.InputSize> inputSizeListener;
   private boolean isCancelled;
   private boolean hasTakenSlot;
   private boolean hasReleasedSlot;
@@ -41,10 +42,12 @@ final class AttemptTask {
   AttemptTask(
       Assignment assignment,
       WorkerResources resources,
-      Consumer<WorkerMessage.Computed> computedListener) {
+      Consumer<WorkerMessage.Computed> computedListener,
+      Consumer<WorkerMessage.InputSize> inputSizeListener) {
     this.assignment = assignment;
     this.resources = resources;
     this.computedListener = computedListener;
+    this.inputSizeListener = inputSizeListener;
   }
 
   Assignment getAssignment() {
@@ -92,6 +95,8 @@ final class AttemptTask {
         return;
       }
       try (Batch batch = createBatch(entry.loadRunner())) {
+        inputSizeListener.accept(
+            new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes()));
         staged =
             assignment.kind() == Assignment.Kind.ISOLATED
                 ? runIsolated(job, batch)

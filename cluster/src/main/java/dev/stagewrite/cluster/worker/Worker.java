@@ -35,6 +35,10 @@ public final class Worker
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The size of a smaller input waits for the next message. */
+  private static final long LARGE_INPUT_BYTES = 1_000_000;
+
   private final ScratchDirectory scratch;
   private final WorkerResources resources;
   private final ExecutorService attemptThreads =
@@ -51,6 +55,7 @@ public final class Worker
   /** The attempts that have neither ended nor been cancelled, oldest first. */
   private final Map<Long, AttemptTask> tasks = new LinkedHashMap<>();
 
+  private final List<WorkerMessage.InputSize> unsentInputSizes = new ArrayList<>();
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private @Nullable Link activeLink;
@@ -209,7 +214,8 @@ public final class Worker
       scheduleSend();
       return;
     }
-    AttemptTask task = new AttemptTask(assignment, resources, this::addComputed);
+    AttemptTask task =
+        new AttemptTask(assignment, resources, this::addComputed, this::addInputSize);
     tasks.put(assignment.id(), task);
     attemptThreads.execute(() -> task.runAttempt(report -> addReport(assignment, report)));
   }
@@ -218,6 +224,13 @@ public final class Worker
     AttemptTask task = tasks.remove(assignmentId);
     if (task != null) {
       attemptThreads.execute(task::cancelAttempt);
+    }
+  }
+
+  private synchronized void addInputSize(WorkerMessage.InputSize inputSize) {
+    unsentInputSizes.add(inputSize);
+    if (inputSize.sizeBytes() >= LARGE_INPUT_BYTES) {
+      scheduleSend();
     }
   }
 
@@ -262,10 +275,12 @@ public final class Worker
             new WorkerMessage(
                 activeEpoch,
                 needsRegistration ? createRegistration() : null,
+                List.copyOf(unsentInputSizes),
                 List.copyOf(unsentComputed),
                 List.copyOf(unsentReports.values()),
                 isDraining);
         needsRegistration = false;
+        unsentInputSizes.clear();
         unsentComputed.clear();
         unsentReports.clear();
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.PlanKey;
@@ -53,6 +54,7 @@ class SchedulerTest {
                   "worker-" + workers.size(), slotCount, List.of(adopted), List.of()),
               List.of(),
               List.of(),
+              List.of(),
               false));
       workers.add(this);
     }
@@ -81,7 +83,8 @@ class SchedulerTest {
     }
 
     void sendEvents(List<WorkerMessage.Computed> computed, List<WorkerMessage.Report> reports) {
-      connection.receiveMessage(new WorkerMessage(EPOCH, null, computed, reports, false));
+      connection.receiveMessage(
+          new WorkerMessage(EPOCH, null, List.of(), computed, reports, false));
     }
 
     List<Integer> getIndexes() {
@@ -183,7 +186,7 @@ class SchedulerTest {
     JobSchedule job = addJob(2);
     advanceClock(1000);
     fast.stageOldest(1000);
-    advanceClock(400);
+    advanceClock(1000);
     assertThat(fast.held).isEmpty();
     advanceClock(400);
     assertThat(fast.getIndexes()).containsExactly(0);
@@ -193,6 +196,43 @@ class SchedulerTest {
     fast.stageOldest(1000);
     assertThat(slow.held).isEmpty();
     assertThat(collectedIndexes).containsExactly(1, 0);
+    assertThat(scheduler.getReplayCounts(job)).isEqualTo(Map.of(ReplayCause.STRAGGLER, 1));
+  }
+
+  @Test
+  void limitsConcurrentSpeculationButReachesEveryStraggler() {
+    IntStream.range(0, 20).forEach(unused -> new FakeWorker(1));
+    JobSchedule job = addJob(20);
+    advanceClock(1000);
+    workers.subList(6, 20).forEach(worker -> worker.stageOldest(1000));
+    advanceClock(2000);
+    assertThat(scheduler.getReplayCounts(job)).containsEntry(ReplayCause.STRAGGLER, 2);
+    advanceClock(4000);
+    assertThat(workers.subList(6, 20)).flatMap(FakeWorker::getIndexes).contains(0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void doesNotSpeculateWhileTheCommitterIsBehind() {
+    new FakeWorker(1);
+    FakeWorker fast = new FakeWorker(1);
+    JobSchedule job = addJob(10_000);
+    while (!fast.held.isEmpty()) {
+      fast.stageOldest(1);
+      scheduler.runTick();
+    }
+    advanceClock(2000);
+    assertThat(collectedIndexes).hasSizeBetween(8000, 9000);
+    assertThat(scheduler.getReplayCounts(job)).isEmpty();
+  }
+
+  @Test
+  void doesNotCompareReducersWithMapBatches() {
+    FakeWorker worker = new FakeWorker(4);
+    JobSchedule job = addJob("job", 2, 1, InjectedFaults.NONE);
+    worker.stageOldest(10);
+    advanceClock(2000);
+    assertThat(worker.getIndexes()).containsExactly(1);
+    assertThat(scheduler.getReplayCounts(job)).isEmpty();
   }
 
   @Test
