@@ -19,3 +19,22 @@ A run over 71 respellings of one rate table found one silent wrong answer: a tot
 It is now refused when its label and its sum both match. Amounts with spaces for thousands, brackets for
 negatives or a units row, and dates with month names, stay `VARCHAR` with their text unchanged, on which
 arithmetic fails to bind. Spreadsheet date serials are integers, since nothing in the file says otherwise.
+
+## A headerless file of text
+
+`Rotterdam,Netherlands` was taken for a header, and the row was lost; so was `Rotterdam,12`. Nothing in
+such a file tells it from `Port,Country`. But the loss is only silent in a query that names none of its
+columns: `SELECT *`, `count(*)`, `ports p(a, b)`, `#1`, `IN (FROM ports)`, and
+`port IN (SELECT port FROM ports)`, where `port` binds to the outer query and every row passes.
+
+| Option | Result |
+|---|---|
+| Refuse every file of text | Breaks the usual lookup table, which has a header |
+| Compare the length or letter case of the first row with the others | `Acme` above `IBM` and `SAP` is lost |
+| Search the SQL for the header's words | An alias or another input's column gives a false match |
+| Bind the query again with renamed columns (chosen) | Exact: it fails or changes if and only if a name is used |
+
+The second binding runs only for a file whose values do not show the header. `SELECT *` stays accepted when the
+output table has those columns, so existing nightly jobs continue, or when the first row alone is written
+like SQL identifiers. That last rule is a heuristic: `unknown` above `Hamburg` passes it. It is limited to queries
+in which the row becomes the table's column names, where the mistake is visible.

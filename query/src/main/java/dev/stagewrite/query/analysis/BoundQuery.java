@@ -1,5 +1,7 @@
 package dev.stagewrite.query.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A SELECT statement that is bound against empty tables with the columns of its inputs. */
@@ -26,20 +29,8 @@ public final class BoundQuery {
     // By default a correlated subquery is bound as several CTEs, which hide that it runs for each
     // outer row.
     engine.execute("SET delim_join_as_cte = false");
-    inputs.forEach(
-        (name, columns) ->
-            engine.execute(
-                "CREATE OR REPLACE TABLE "
-                    + Sql.quoteIdentifier(name)
-                    + columns.stream()
-                        .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
-                        .collect(Collectors.joining(", ", " (", ")"))));
-    plan =
-        PlanJson.requireSuccess(
-                PlanJson.serializeSql(
-                    engine, "json_serialize_plan", statement.sql(), ", optimize := false"))
-            .path("plans")
-            .path(0);
+    inputs.forEach(this::createTable);
+    plan = PlanJson.requireSuccess(bindStatement()).path("plans").path(0);
     for (JsonNode node : PlanJson.listObjects(plan)) {
       String tableName = PlanJson.getTableName(node);
       if (inputs.containsKey(tableName)) {
@@ -48,6 +39,43 @@ public final class BoundQuery {
         checkCall(node);
       }
     }
+  }
+
+  private void createTable(String name, List<Column> columns) {
+    engine.execute(
+        "CREATE OR REPLACE TABLE "
+            + Sql.quoteIdentifier(name)
+            + columns.stream()
+                .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
+                .collect(Collectors.joining(", ", " (", ")")));
+  }
+
+  private JsonNode bindStatement() {
+    return PlanJson.serializeSql(
+        engine, "json_serialize_plan", statement.sql(), ", optimize := false");
+  }
+
+  /**
+   * Returns whether the query refers to a column of a scanned input by name: with other column
+   * names, it does not bind or has another plan.
+   */
+  public boolean usesColumnNames(String inputName) {
+    List<Column> columns = requireNonNull(scannedInputs.get(inputName));
+    createTable(
+        inputName,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
+            .toList());
+    JsonNode renamedPlan = bindStatement().path("plans").path(0);
+    createTable(inputName, columns);
+    return !listStructure(plan).equals(listStructure(renamedPlan));
+  }
+
+  /** Returns the node types and the column bindings of a plan, without any name. */
+  private static List<String> listStructure(JsonNode root) {
+    return PlanJson.listObjects(root).stream()
+        .map(node -> PlanJson.getType(node) + node.path("binding"))
+        .toList();
   }
 
   /** Checks the calls that macros and views expand to. */

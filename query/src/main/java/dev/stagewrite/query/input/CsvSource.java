@@ -18,15 +18,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Small CSV files, parsed once into one Parquet file that is stored with the plan. */
-final class CsvSource implements InputSource {
+public final class CsvSource implements InputSource {
   static final long SIZE_LIMIT_BYTES = 256_000_000;
   private static final Pattern NAME_PATTERN = Pattern.compile("(?is).*\\.(csv|tsv)");
 
   private final PinnedInput input;
   private final Payload content;
+  private final boolean hasDistinctHeader;
+  private final boolean hasIdentifierHeader;
 
   CsvSource(
       ObjectStore store,
@@ -54,6 +59,9 @@ final class CsvSource implements InputSource {
         }
         parser.addFile(file.location(), copyPath);
       }
+      // All files start with the same row.
+      hasDistinctHeader = files.size() > 1 || parser.hasDistinctHeader();
+      hasIdentifierHeader = parser.hasIdentifierHeader();
       String sql = parser.formatTypedSelect(name);
       engine.execute(
           "COPY ("
@@ -86,6 +94,29 @@ final class CsvSource implements InputSource {
 
   static boolean isCsv(Location location) {
     return NAME_PATTERN.matcher(location.uri()).matches();
+  }
+
+  /**
+   * Refuses the input if its first row may be data, which would be lost. See journal/csv-inputs.md.
+   *
+   * @param usesColumnNames whether the query refers to a column of this input by name
+   * @param resultNames the column names of the query's result
+   * @param tableNames the column names of the existing output table
+   */
+  public void checkHeader(
+      BooleanSupplier usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
+    List<String> names = input.columns().stream().map(Column::name).toList();
+    boolean namesResultColumns =
+        resultNames.containsAll(names) && (hasIdentifierHeader || tableNames.containsAll(names));
+    if (!hasDistinctHeader && !namesResultColumns && !usesColumnNames.getAsBoolean()) {
+      throw StagewriteException.ofInvalidInput(
+          "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. If it is data, add a header row. If it is the header, use one of its column names in the query, as in (SELECT %s FROM %s)",
+          names,
+          input.name(),
+          input.files().get(0).location(),
+          names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ")),
+          Sql.quoteIdentifier(input.name()));
+    }
   }
 
   Payload getContent() {

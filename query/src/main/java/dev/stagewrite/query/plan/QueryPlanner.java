@@ -20,6 +20,7 @@ import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.CsvSource;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
@@ -33,7 +34,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Pins a query's inputs, classifies it and divides it into batches. Thread-safe. */
@@ -93,13 +96,11 @@ public final class QueryPlanner {
       sources.keySet().retainAll(query.getScannedInputs());
       String splitName = chooseSplitInput(request, sources);
       Analysis analysis = query.analyzeSplit(splitName);
+      Schema resultSchema = OutputTypes.toSchema(engine, statement.sql());
+      checkCsvHeaders(query, sources, resultSchema, head);
       TableDefinition table =
           SchemaAssigner.assignDefinition(
-              OutputTypes.toSchema(engine, statement.sql()),
-              request.partitionBy(),
-              request.mode(),
-              head);
-
+              resultSchema, request.partitionBy(), request.mode(), head);
       request
           .checks()
           .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
@@ -160,6 +161,26 @@ public final class QueryPlanner {
       throw new StagewriteException(
           e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
     }
+  }
+
+  private static void checkCsvHeaders(
+      BoundQuery query,
+      Map<String, InputSource> sources,
+      Schema resultSchema,
+      Optional<TableHead> head) {
+    sources.forEach(
+        (name, source) -> {
+          if (source instanceof CsvSource csv) {
+            csv.checkHeader(
+                () -> query.usesColumnNames(name),
+                listColumnNames(resultSchema),
+                head.map(table -> listColumnNames(table.metadata().schema())).orElse(Set.of()));
+          }
+        });
+  }
+
+  private static Set<String> listColumnNames(Schema schema) {
+    return schema.columns().stream().map(Types.NestedField::name).collect(Collectors.toSet());
   }
 
   private static void checkInputNames(QueryRequest request) {

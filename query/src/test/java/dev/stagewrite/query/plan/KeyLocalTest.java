@@ -20,8 +20,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.execution.BatchRunner;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -29,25 +27,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class KeyLocalTest {
+class KeyLocalTest extends QueryTestBase {
   private static final String TOTALS_SQL = "SELECT k, sum(v)::BIGINT AS total FROM e GROUP BY k";
-  @TempDir private Path directory;
-  private QueryFixture fixture;
-
-  @BeforeEach
-  void openFixture() throws SQLException {
-    fixture = new QueryFixture(directory);
-  }
-
-  @AfterEach
-  void closeFixture() throws SQLException {
-    fixture.close();
-  }
 
   private void addUnclusteredInput(int fileCount) {
     fixture.addInput(

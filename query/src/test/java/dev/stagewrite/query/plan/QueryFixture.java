@@ -1,5 +1,6 @@
 package dev.stagewrite.query.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,6 +107,17 @@ final class QueryFixture implements AutoCloseable {
     Location prefix = BUCKET.resolve("inputs/" + inputName);
     store.putObject(prefix.resolve(fileName), Payload.ofFile(path), WriteCondition.NONE);
     inputs.put(inputName, List.of(prefix));
+  }
+
+  /** Stores {@code text} as a CSV file, which becomes the input {@code name}. */
+  void addCsvInput(String name, String text) {
+    Location location = BUCKET.resolve("inputs/" + name + ".csv");
+    store.putObject(location, Payload.of(text.getBytes(UTF_8)), WriteCondition.NONE);
+    setInput(name, location);
+  }
+
+  void setInput(String name, Location location) {
+    inputs.put(name, List.of(location));
   }
 
   /** Returns a request for a new table, with one batch for each file. */

@@ -34,6 +34,10 @@ public final class CsvParser implements AutoCloseable {
   /** In order of precedence: a comma is also a decimal separator. */
   private static final String DELIMITERS = "\t;|,";
 
+  /** Matches numbers, dates, times and booleans in any spelling. */
+  private static final String VALUE_PATTERN = "(?i)[-+−(]?[0-9][-+0-9.,/: TZE)]*|true|false";
+
+  private static final String IDENTIFIER_PATTERN = "[a-z][a-z0-9_]*";
   private static final int MAXIMUM_COLUMN_COUNT = 2000;
   private static final int MAXIMUM_MESSAGE_LENGTH = 2000;
   private static final int SAMPLE_ROW_COUNT = 100;
@@ -200,6 +204,36 @@ public final class CsvParser implements AutoCloseable {
             + " WHERE "
             + isDataRow
             + " AND array_to_string(cells, '') <> ''");
+  }
+
+  /**
+   * Returns whether a column has a word in the header, and only numbers, dates or booleans below.
+   */
+  public boolean hasDistinctHeader() {
+    return columnNames.stream()
+        .filter(name -> !name.matches(VALUE_PATTERN))
+        .anyMatch(
+            name ->
+                engine
+                    .query(
+                        "SELECT bool_and(regexp_full_match(%s, %s)) FROM %s"
+                            .formatted(
+                                Sql.quoteIdentifier(name),
+                                Sql.quoteLiteral(VALUE_PATTERN),
+                                TEXT_TABLE),
+                        row -> row.getBoolean(1))
+                    .get(0));
+  }
+
+  /** Returns whether the header is the only row in which every cell is a lowercase identifier. */
+  public boolean hasIdentifierHeader() {
+    return columnNames.stream().allMatch(name -> name.matches(IDENTIFIER_PATTERN))
+        && engine
+            .query(
+                "FROM %s WHERE regexp_full_match(COLUMNS(*), %s) LIMIT 1"
+                    .formatted(TEXT_TABLE, Sql.quoteLiteral(IDENTIFIER_PATTERN)),
+                row -> true)
+            .isEmpty();
   }
 
   /** Returns a SELECT of all rows in which each column has the type that all of its values have. */
