@@ -62,6 +62,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public ListPage listPageAfter(Location prefix, Location startAfter) {
+    return intercept(Operation.LIST, prefix, store -> store.listPageAfter(prefix, startAfter));
+  }
+
+  @Override
   public List<DeleteFailure> deleteObjects(List<Location> locations) {
     return locations.isEmpty()
         ? List.of()

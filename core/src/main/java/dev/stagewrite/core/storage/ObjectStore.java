@@ -56,6 +56,14 @@ public interface ObjectStore {
   ListPage listPage(Location prefix, Depth depth, @Nullable String token);
 
   /**
+   * Returns the first page of the descendants of {@code prefix} whose keys sort after {@code
+   * startAfter}; {@link #listPage} continues it. A store may ignore {@code startAfter}.
+   */
+  default ListPage listPageAfter(Location prefix, Location startAfter) {
+    return listPage(prefix, Depth.DESCENDANTS, null);
+  }
+
+  /**
    * Deletes objects of one bucket and returns the keys that failed. A missing object counts as
    * deleted.
    */

@@ -188,14 +188,22 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
+    return requestPage(
+        prefix,
+        createListingCall(prefix)
+            .setParameter("delimiter", depth == Depth.CHILDREN ? "/" : null)
+            .setParameter("continuation-token", token));
+  }
+
+  @Override
+  public ListPage listPageAfter(Location prefix, Location startAfter) {
+    return requestPage(
+        prefix, createListingCall(prefix).setParameter("start-after", startAfter.getKey()));
+  }
+
+  private ListPage requestPage(Location prefix, S3Call call) {
     String bucket = prefix.getBucket();
-    XmlElement page =
-        requestDocument(
-            createListingCall(prefix)
-                .setParameter("list-type", "2")
-                .setParameter("delimiter", depth == Depth.CHILDREN ? "/" : null)
-                .setParameter("continuation-token", token),
-            "ListBucketResult");
+    XmlElement page = requestDocument(call.setParameter("list-type", "2"), "ListBucketResult");
     String nextToken = isTruncated(page) ? S3Xml.getText(page, "NextContinuationToken") : null;
     if ("".equals(nextToken)) {
       throw StagewriteException.of(

@@ -100,6 +100,11 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public ListPage listPageAfter(Location prefix, Location startAfter) {
+    return listPage(prefix, Depth.DESCENDANTS, startAfter + "\0");
+  }
+
+  @Override
   public synchronized List<DeleteFailure> deleteObjects(List<Location> locations) {
     locations.forEach(objects::remove);
     return List.of();

@@ -173,22 +173,17 @@ public final class InputResolver {
         .sleeper()
         .sleep(store.getListingStaleness(prefix).minusNanos(System.nanoTime() - startNanos));
     List<ObjectInfo> files = new ArrayList<>();
-    store.forEachPage(
-        prefix,
-        ObjectStore.Depth.DESCENDANTS,
-        page -> {
-          for (ObjectInfo object : page.objects()) {
-            String path = prefix.relativize(object.location()).orElse("");
-            if (TABLE_MARKER_PATTERN.matcher(path).find()) {
-              throw StagewriteException.ofInvalidInput(
-                  "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version",
-                  name, prefix, path);
-            }
-            if (!HIDDEN_PATTERN.matcher(path).find()) {
-              files.add(object);
-            }
-          }
-        });
+    for (ObjectInfo object : ParallelListing.listObjects(environment, prefix)) {
+      String path = prefix.relativize(object.location()).orElse("");
+      if (TABLE_MARKER_PATTERN.matcher(path).find()) {
+        throw StagewriteException.ofInvalidInput(
+            "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version",
+            name, prefix, path);
+      }
+      if (!HIDDEN_PATTERN.matcher(path).find()) {
+        files.add(object);
+      }
+    }
     if (files.isEmpty()) {
       throw StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, prefix);
     }

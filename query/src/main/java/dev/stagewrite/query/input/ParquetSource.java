@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -32,6 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
 final class ParquetSource implements InputSource {
+  /** Footer reads are small and wait for the store, so more of them run at once. */
+  private static final int CONCURRENCY_FACTOR = 4;
+
+  private static final int FIRST_TAIL_BYTES = 64 << 10;
+
+  /** The bytes that a footer read requests: somewhat more than the recent footers had. */
+  private final AtomicInteger tailBytes = new AtomicInteger(FIRST_TAIL_BYTES);
+
   private final String name;
   private final List<DescribedFile> files;
   private final Map<String, Column> columns = new LinkedHashMap<>();
@@ -56,6 +65,7 @@ final class ParquetSource implements InputSource {
     files =
         environment
             .parallelism()
+            .withLimit(CONCURRENCY_FACTOR * environment.parallelism().limit())
             .map(objects, file -> describeFile(environment.store(), file, schemas));
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
     Map<String, Location> origins = new HashMap<>();
@@ -68,10 +78,11 @@ final class ParquetSource implements InputSource {
     files.replaceAll(this::addPathValues);
   }
 
-  private static DescribedFile describeFile(
+  private DescribedFile describeFile(
       ObjectStore store, ObjectInfo file, ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
     ParquetFooter footer =
-        ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes());
+        ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes(), tailBytes.get());
+    tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
     FileMetaData metadata = footer.getMetadata();
     FileSchema schema =
         schemas.computeIfAbsent(

@@ -1,7 +1,5 @@
 package dev.stagewrite.store.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
@@ -35,9 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,8 +49,6 @@ public final class ReplicatedStore implements KeyValueStore {
   private static final int READ_THREAD_COUNT = 16;
   private static final int WRITE_THREAD_COUNT = 48;
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 4;
-  private static final Comparator<Entry> KEY_ORDER =
-      Comparator.comparing(entry -> entry.key().getBytes(UTF_8), Arrays::compareUnsigned);
   private final Topology topology;
   private final DataDirectory directory;
   private final Vertx vertx;
@@ -218,18 +212,10 @@ public final class ReplicatedStore implements KeyValueStore {
 
   @Override
   public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
-    List<Future<List<Entry>>> pages =
-        groupClients.stream()
-            .map(group -> group.listEntries(new ReadRequest.Listing(prefix, startAfter, limit)))
-            .toList();
-    return Future.all(pages)
-        .map(
-            unused ->
-                pages.stream()
-                    .flatMap(page -> page.result().stream())
-                    .sorted(KEY_ORDER)
-                    .limit(limit)
-                    .toList());
+    return new MergedListing(
+            groupClients.stream().<MergedListing.Group>map(group -> group::listEntries).toList(),
+            prefix)
+        .listEntries(startAfter, limit);
   }
 
   @Override

@@ -40,7 +40,8 @@ public final class ParquetFooter {
   private final FileMetaData metadata;
   private final List<ParquetField> fields;
 
-  private ParquetFooter(ObjectStore store, Location location, @Nullable String etag, long sizeBytes)
+  private ParquetFooter(
+      ObjectStore store, Location location, @Nullable String etag, long sizeBytes, int tailBytes)
       throws IOException {
     this.store = store;
     this.location = location;
@@ -48,7 +49,7 @@ public final class ParquetFooter {
     if (sizeBytes < MAGIC_BYTES + TRAILER_BYTES) {
       throw new IOException("it has only " + sizeBytes + " bytes");
     }
-    tailOffset = sizeBytes <= WHOLE_READ_LIMIT_BYTES ? 0 : sizeBytes - TAIL_BYTES;
+    tailOffset = Math.max(0, sizeBytes - tailBytes);
     tail = store.readBytes(location, etag, tailOffset, (int) (sizeBytes - tailOffset));
     ByteBuffer trailer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
     int magic = trailer.getInt(tail.length - MAGIC_BYTES);
@@ -75,8 +76,19 @@ public final class ParquetFooter {
   /** Reads a footer, usually in one request. The error for a malformed one names the object. */
   public static ParquetFooter read(
       ObjectStore store, Location location, @Nullable String etag, long sizeBytes) {
+    return read(
+        store,
+        location,
+        etag,
+        sizeBytes,
+        sizeBytes <= WHOLE_READ_LIMIT_BYTES ? WHOLE_READ_LIMIT_BYTES : TAIL_BYTES);
+  }
+
+  /** Reads a footer, in one request if {@link #getSizeBytes} is at most {@code tailBytes}. */
+  public static ParquetFooter read(
+      ObjectStore store, Location location, @Nullable String etag, long sizeBytes, int tailBytes) {
     try {
-      return new ParquetFooter(store, location, etag, sizeBytes);
+      return new ParquetFooter(store, location, etag, sizeBytes, tailBytes);
     } catch (IOException e) {
       throw createCorruptException(location, e);
     }
@@ -123,6 +135,12 @@ public final class ParquetFooter {
 
   public Location getLocation() {
     return location;
+  }
+
+  /** Returns the number of bytes from the start of the footer to the end of the object. */
+  public int getSizeBytes() {
+    return ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - TRAILER_BYTES)
+        + TRAILER_BYTES;
   }
 
   public FileMetaData getMetadata() {
