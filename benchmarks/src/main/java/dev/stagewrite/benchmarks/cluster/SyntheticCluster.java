@@ -60,6 +60,10 @@ public final class SyntheticCluster implements AutoCloseable {
     return cluster;
   }
 
+  public Environment getEnvironment() {
+    return environment;
+  }
+
   public Path getDirectory() {
     return directory;
   }

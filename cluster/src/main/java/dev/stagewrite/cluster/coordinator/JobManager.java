@@ -18,6 +18,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.PlanningEngineCache;
 import dev.stagewrite.query.plan.QueryExplanation;
 import dev.stagewrite.query.plan.QueryPlanner;
 import java.time.Duration;
@@ -76,7 +77,8 @@ final class JobManager implements JobService {
             environment,
             scheduler,
             counters,
-            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT));
+            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
+            new PlanningEngineCache());
     ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
     ThreadPools.scheduleRepeatedly(
         timer, STATE_CHECK_INTERVAL, () -> listJobs().forEach(ManagedJob::checkState));
@@ -187,7 +189,8 @@ final class JobManager implements JobService {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
-    return new QueryPlanner(context.environment(), countSlots()).explainQuery(request);
+    return new QueryPlanner(context.environment(), countSlots(), context.planningEngines())
+        .explainQuery(request);
   }
 
   List<JobEntry> getJobEntries() {
@@ -206,6 +209,7 @@ final class JobManager implements JobService {
   /** Ends the term. Its jobs stay as they are in the store. */
   void stopManager() {
     context.scheduler().stopScheduling();
+    context.planningEngines().close();
     timer.shutdownNow();
 
     listJobs().forEach(ManagedJob::stopJob);

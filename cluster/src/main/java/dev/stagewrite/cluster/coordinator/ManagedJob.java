@@ -78,7 +78,8 @@ final class ManagedJob {
                   request.toOptions(),
                   head -> {
                     isNew.set(true);
-                    return new QueryPlanner(context.environment(), slotCount)
+                    return new QueryPlanner(
+                            context.environment(), slotCount, context.planningEngines())
                         .defineJob(request, head);
                   });
       isOpened = true;

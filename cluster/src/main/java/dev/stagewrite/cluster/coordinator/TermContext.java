@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.plan.PlanningEngineCache;
 import java.util.concurrent.Executor;
 
 /**
@@ -11,4 +12,8 @@ import java.util.concurrent.Executor;
  * @param collectors the bounded pool that passes records to committers
  */
 record TermContext(
-    Environment environment, Scheduler scheduler, EventCounters counters, Executor collectors) {}
+    Environment environment,
+    Scheduler scheduler,
+    EventCounters counters,
+    Executor collectors,
+    PlanningEngineCache planningEngines) {}

@@ -22,13 +22,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
-/** Decides what the locations of an input are, and fixes their content. Not thread-safe. */
+/**
+ * Decides what the locations of an input are, and fixes their content. Its threads share the engine
+ * under its monitor.
+ */
 public final class InputResolver {
   private static final Pattern METADATA_PATTERN =
       Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
@@ -39,6 +43,8 @@ public final class InputResolver {
           "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
 
   private static final Pattern HIDDEN_PATTERN = Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))");
+
+  private static final int CONCURRENT_INPUT_COUNT = 4;
 
   private final Environment environment;
   private final Engine engine;
@@ -57,6 +63,18 @@ public final class InputResolver {
   /** Returns the files that must be stored with the plan. */
   public Map<String, Payload> getAttachments() {
     return Map.copyOf(attachments);
+  }
+
+  /** Opens inputs concurrently, and returns them by name. */
+  public Map<String, InputSource> openInputs(Map<String, List<Location>> locationsByName) {
+    Map<String, InputSource> sources = new ConcurrentSkipListMap<>();
+    environment
+        .parallelism()
+        .limitTo(CONCURRENT_INPUT_COUNT)
+        .forEach(
+            List.copyOf(locationsByName.entrySet()),
+            input -> sources.put(input.getKey(), openInput(input.getKey(), input.getValue())));
+    return sources;
   }
 
   /**
@@ -91,10 +109,12 @@ public final class InputResolver {
           "Input '%s' has no columns: all files at %s are empty", name, locations);
     }
     if (files.stream().allMatch(file -> CsvSource.isCsv(file.location()))) {
-      String attachmentName = "csv-" + attachments.size() + ".parquet";
-      CsvSource source = new CsvSource(environment.store(), engine, name, files, attachmentName);
-      attachments.put(attachmentName, source.getContent());
-      return source;
+      synchronized (engine) {
+        String attachmentName = "csv-" + attachments.size() + ".parquet";
+        CsvSource source = new CsvSource(environment.store(), engine, name, files, attachmentName);
+        attachments.put(attachmentName, source.getContent());
+        return source;
+      }
     }
     return new ParquetSource(environment, engine, name, locations, files);
   }

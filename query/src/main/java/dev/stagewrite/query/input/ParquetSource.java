@@ -71,7 +71,9 @@ final class ParquetSource implements InputSource {
     Map<String, Location> origins = new HashMap<>();
     for (DescribedFile file : files) {
       if (mergedSchemas.add(file.schema())) {
-        mergeColumns(describeSchema(engine, file), file.file().location(), origins);
+        synchronized (engine) {
+          mergeColumns(describeSchema(engine, file), file.file().location(), origins);
+        }
       }
     }
     storedNames = Set.copyOf(columns.keySet());

@@ -48,6 +48,7 @@ public final class QueryPlanner {
   public static final long UNSPLIT_INPUT_LIMIT_BYTES = 8_000_000_000L;
 
   private final Environment environment;
+  private final PlanningEngineCache engineCache;
   private final int slotCount;
   private final long unsplitInputLimitBytes;
 
@@ -61,7 +62,21 @@ public final class QueryPlanner {
     this(environment, slotCount, UNSPLIT_INPUT_LIMIT_BYTES);
   }
 
+  /** Plans for {@code slotCount} slots with the engines of {@code engineCache}. */
+  public QueryPlanner(Environment environment, int slotCount, PlanningEngineCache engineCache) {
+    this(environment, slotCount, UNSPLIT_INPUT_LIMIT_BYTES, engineCache);
+  }
+
   QueryPlanner(Environment environment, int slotCount, long unsplitInputLimitBytes) {
+    this(environment, slotCount, unsplitInputLimitBytes, PlanningEngineCache.createDisabled());
+  }
+
+  private QueryPlanner(
+      Environment environment,
+      int slotCount,
+      long unsplitInputLimitBytes,
+      PlanningEngineCache engineCache) {
+    this.engineCache = engineCache;
     this.environment = environment;
     this.slotCount = Math.max(1, slotCount);
     this.unsplitInputLimitBytes = unsplitInputLimitBytes;
@@ -83,66 +98,64 @@ public final class QueryPlanner {
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
     checkInputNames(request);
     Session session = new Session(request.timeZone(), environment.clock().millis());
-    try (Engine engine = session.openEngine(Engine.getDefaultScratchRoot(), 1)) {
-      SelectStatement statement = SelectStatement.parse(engine, request.sql());
-      InputResolver resolver = new InputResolver(environment, engine);
-      Map<String, InputSource> sources = new TreeMap<>();
-      Map<String, List<Column>> schemas = new TreeMap<>();
-      request
-          .inputs()
-          .forEach((name, locations) -> sources.put(name, resolver.openInput(name, locations)));
-      sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
-      BoundQuery query = new BoundQuery(engine, statement, schemas);
-      sources.keySet().retainAll(query.getScannedInputs());
-      String splitName = chooseSplitInput(request, sources);
-      Analysis analysis = query.analyzeSplit(splitName);
-      Schema resultSchema = OutputTypes.toSchema(engine, statement.sql());
-      checkCsvHeaders(query, sources, resultSchema, head);
-      TableDefinition table =
-          SchemaAssigner.assignDefinition(
-              resultSchema, request.partitionBy(), request.mode(), head);
-      request
-          .checks()
-          .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
-      Map<String, PinnedInput> inputs = new TreeMap<>();
-      sources.forEach(
-          (name, source) ->
-              inputs.put(name, source.pinInput(requireNonNull(analysis.filters().get(name)))));
-      PinnedInput splitInput = splitName == null ? null : inputs.remove(splitName);
-      List<PinnedInput> smallInputs = List.copyOf(inputs.values());
-      checkUnsplitSize(analysis, splitInput, smallInputs);
-      Division division =
-          splitInput == null
-              ? new Division("one batch", List.of(), List.of(BatchInput.of(List.of())), null)
-              : new BatchPlanner(
-                      environment, engine, splitInput, request.batchSizeBytes(), slotCount)
-                  .divideInput(
-                      analysis,
-                      requireNonNull(sources.get(splitInput.name())).getPartitionColumns());
-      QueryPlan plan =
-          new QueryPlan(
-              statement.sql(),
-              session,
-              analysis.queryClass(),
-              analysis.reason(),
-              division.method(),
-              division.keyColumns(),
-              splitInput == null ? null : splitInput.withFiles(List.of()),
-              smallInputs,
-              analysis.columnsRead(),
-              division.exchange(),
-              request.targetFileSizeBytes(),
-              request.checks());
-      return new JobDefinition(
-          request.mode(),
-          table,
-          sources.values().stream().anyMatch(source -> source.isTable(request.table())),
-          true,
-          division.countMapBatches(),
-          Json.MAPPER.valueToTree(plan),
-          division.batches(),
-          resolver.getAttachments());
-    }
+    return engineCache.useEngine(
+        session, request.inputs().keySet(), engine -> defineJob(request, head, session, engine));
+  }
+
+  private JobDefinition defineJob(
+      QueryRequest request, Optional<TableHead> head, Session session, Engine engine) {
+    SelectStatement statement = SelectStatement.parse(engine, request.sql());
+    InputResolver resolver = new InputResolver(environment, engine);
+    Map<String, InputSource> sources = resolver.openInputs(request.inputs());
+    Map<String, List<Column>> schemas = new TreeMap<>();
+    sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
+    BoundQuery query = new BoundQuery(engine, statement, schemas);
+    sources.keySet().retainAll(query.getScannedInputs());
+    String splitName = chooseSplitInput(request, sources);
+    Analysis analysis = query.analyzeSplit(splitName);
+    Schema resultSchema = OutputTypes.toSchema(engine, statement.sql());
+    checkCsvHeaders(query, sources, resultSchema, head);
+    TableDefinition table =
+        SchemaAssigner.assignDefinition(resultSchema, request.partitionBy(), request.mode(), head);
+    request
+        .checks()
+        .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
+    Map<String, PinnedInput> inputs = new TreeMap<>();
+    sources.forEach(
+        (name, source) ->
+            inputs.put(name, source.pinInput(requireNonNull(analysis.filters().get(name)))));
+    PinnedInput splitInput = splitName == null ? null : inputs.remove(splitName);
+    List<PinnedInput> smallInputs = List.copyOf(inputs.values());
+    checkUnsplitSize(analysis, splitInput, smallInputs);
+    Division division =
+        splitInput == null
+            ? new Division("one batch", List.of(), List.of(BatchInput.of(List.of())), null)
+            : new BatchPlanner(environment, engine, splitInput, request.batchSizeBytes(), slotCount)
+                .divideInput(
+                    analysis, requireNonNull(sources.get(splitInput.name())).getPartitionColumns());
+    QueryPlan plan =
+        new QueryPlan(
+            statement.sql(),
+            session,
+            analysis.queryClass(),
+            analysis.reason(),
+            division.method(),
+            division.keyColumns(),
+            splitInput == null ? null : splitInput.withFiles(List.of()),
+            smallInputs,
+            analysis.columnsRead(),
+            division.exchange(),
+            request.targetFileSizeBytes(),
+            request.checks());
+    return new JobDefinition(
+        request.mode(),
+        table,
+        sources.values().stream().anyMatch(source -> source.isTable(request.table())),
+        true,
+        division.countMapBatches(),
+        Json.MAPPER.valueToTree(plan),
+        division.batches(),
+        resolver.getAttachments());
   }
 
   /**

@@ -22,24 +22,29 @@ public record Session(String timeZone, long nowMillis) {
   public Engine openEngine(EngineSettings settings) {
     Engine engine = new Engine(settings.withTimeZone(timeZone));
     try {
-      String now = "TIMESTAMPTZ " + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis));
-      engine.execute(
-          """
-          CREATE MACRO now() AS $now;
-          CREATE MACRO get_current_timestamp() AS $now;
-          CREATE MACRO transaction_timestamp() AS $now;
-          CREATE MACRO "current_date"() AS CAST($now AS DATE);
-          CREATE MACRO today() AS CAST($now AS DATE);
-          CREATE MACRO get_current_time() AS CAST($now AS TIMETZ);
-          CREATE MACRO current_localtimestamp() AS CAST($now AS TIMESTAMP);
-          CREATE MACRO current_localtime() AS CAST(CAST($now AS TIMESTAMP) AS TIME);
-          CREATE MACRO age(a) AS system.main.age(CAST($now AS DATE), a), (a, b) AS system.main.age(a, b)
-          """
-              .replace("$now", now));
+      defineClock(engine);
       return engine;
     } catch (StagewriteException e) {
       engine.close();
       throw e;
     }
+  }
+
+  /** Makes the functions that read the clock return {@code nowMillis}. */
+  void defineClock(Engine engine) {
+    String now = "TIMESTAMPTZ " + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis));
+    engine.execute(
+        """
+          CREATE OR REPLACE MACRO now() AS $now;
+          CREATE OR REPLACE MACRO get_current_timestamp() AS $now;
+          CREATE OR REPLACE MACRO transaction_timestamp() AS $now;
+          CREATE OR REPLACE MACRO "current_date"() AS CAST($now AS DATE);
+          CREATE OR REPLACE MACRO today() AS CAST($now AS DATE);
+          CREATE OR REPLACE MACRO get_current_time() AS CAST($now AS TIMETZ);
+          CREATE OR REPLACE MACRO current_localtimestamp() AS CAST($now AS TIMESTAMP);
+          CREATE OR REPLACE MACRO current_localtime() AS CAST(CAST($now AS TIMESTAMP) AS TIME);
+          CREATE OR REPLACE MACRO age(a) AS system.main.age(CAST($now AS DATE), a), (a, b) AS system.main.age(a, b)
+          """
+            .replace("$now", now));
   }
 }
