@@ -10,6 +10,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,7 +82,7 @@ public final class MetadataEditor {
   public void setDefinition(Schema schema, PartitionSpec spec) {
     setSchema(schema);
     setSpec(spec);
-    renameCollidingPartitionFields(schema);
+    renameCollidingPartitionFields(schema, spec);
   }
 
   private void setSchema(Schema schema) {
@@ -102,15 +103,19 @@ public final class MetadataEditor {
 
   /**
    * Iceberg refuses metadata in which a partition field of any spec has the name of a column other
-   * than its source.
+   * than its source, and its metadata tables fail if two field ids share a name.
    */
-  private void renameCollidingPartitionFields(Schema schema) {
+  private void renameCollidingPartitionFields(Schema schema, PartitionSpec currentSpec) {
+    Map<String, Integer> fieldIdByName = new HashMap<>();
+    currentSpec.fields().forEach(field -> fieldIdByName.put(field.name(), field.fieldId()));
     for (JsonNode spec : root.withArrayProperty("partition-specs")) {
       for (JsonNode field : spec.get("fields")) {
-        Types.NestedField column = schema.findField(field.get("name").textValue());
-        if (column != null && column.fieldId() != field.get("source-id").intValue()) {
-          ((ObjectNode) field)
-              .put("name", field.get("name").textValue() + "_" + field.get("field-id"));
+        String name = field.get("name").textValue();
+        int fieldId = field.get("field-id").intValue();
+        Types.NestedField column = schema.findField(name);
+        if ((column != null && column.fieldId() != field.get("source-id").intValue())
+            || fieldIdByName.computeIfAbsent(name, unused -> fieldId) != fieldId) {
+          ((ObjectNode) field).put("name", name + "_" + fieldId);
         }
       }
     }
