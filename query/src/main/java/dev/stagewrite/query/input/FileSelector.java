@@ -36,7 +36,7 @@ final class FileSelector {
   FileSelection selectParts(InputFile file, ParquetFooter footer) {
     Map<String, ParquetField> fieldsByName;
     try {
-      fieldsByName = matchFields(footer);
+      fieldsByName = matchFields(file, footer);
     } catch (IOException e) {
       throw ParquetFooter.createCorruptException(file.location(), e);
     }
@@ -47,7 +47,7 @@ final class FileSelector {
         ParquetField field = fieldsByName.get(SqlTypes.foldName(column.name()));
         if (field != null) {
           checkPrecision(file, field);
-          fields.add(renameField(field, column.name()));
+          fields.add(adaptField(field, column));
         } else if (file.partitionValues().containsKey(column.name())) {
           constants.add(
               new ConstantColumn(column.name(), file.partitionValues().get(column.name())));
@@ -84,14 +84,21 @@ final class FileSelector {
     }
   }
 
-  private Map<String, ParquetField> matchFields(ParquetFooter footer) throws IOException {
+  private Map<String, ParquetField> matchFields(InputFile file, ParquetFooter footer) throws IOException {
     Map<String, ParquetField> fieldsByName = new HashMap<>();
     for (ParquetField field : footer.getFields()) {
       String name =
           input.fieldMapping() == null
               ? field.getRoot().getName()
               : input.fieldMapping().findName(field.getRoot());
-      if (name != null && fieldsByName.put(SqlTypes.foldName(name), field) != null) {
+      // In Iceberg an identity partition value takes precedence over the name mapping.
+      if (name == null
+          || (input.fieldMapping() != null
+              && !field.getRoot().isSetField_id()
+              && file.partitionValues().containsKey(name))) {
+        continue;
+      }
+      if (fieldsByName.put(SqlTypes.foldName(name), field) != null) {
         throw new IOException("it has two columns named '" + name + "', ignoring case");
       }
     }
@@ -108,19 +115,23 @@ final class FileSelector {
     return true;
   }
 
-  private ParquetField renameField(ParquetField field, String name) {
+  private ParquetField adaptField(ParquetField field, Column column) {
     List<SchemaElement> elements = new ArrayList<>();
     for (SchemaElement element : field.elements()) {
       SchemaElement copy = element.deepCopy();
       if (elements.isEmpty()) {
-        copy.setName(name);
+        copy.setName(column.name());
       } else if (input.fieldMapping() != null) {
         copy.setName(input.fieldMapping().getNestedName(element));
       }
       copy.unsetField_id();
       elements.add(copy);
     }
-    return new ParquetField(elements, field.firstLeafIndex(), field.leafCount());
+    ParquetField adapted = new ParquetField(elements, field.firstLeafIndex(), field.leafCount());
+    if (input.fieldMapping() != null) {
+      IcebergAnnotations.annotateLeaves(adapted, column.type());
+    }
+    return adapted;
   }
 
   /** Returns the expressions that convert a copy's columns to the needed columns of the input. */
@@ -130,17 +141,17 @@ final class FileSelector {
         .constants()
         .forEach(
             constant -> expressions.put(constant.name(), Sql.quoteIdentifier(constant.name())));
-    Map<String, SchemaElement> elements = new HashMap<>();
-    selection.fields().forEach(field -> elements.put(field.getRoot().getName(), field.getRoot()));
+    Map<String, ParquetField> fields = new HashMap<>();
+    selection.fields().forEach(field -> fields.put(field.getRoot().getName(), field));
     StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
     for (Column column : input.columns()) {
       if (columnNames.contains(column.name())) {
-        SchemaElement element = elements.get(column.name());
+        ParquetField field = fields.get(column.name());
         selectList.add(
             "CAST("
-                + (element == null
+                + (field == null
                     ? expressions.getOrDefault(column.name(), "NULL")
-                    : formatValue(element, column))
+                    : formatValue(field, column))
                 + " AS "
                 + column.type()
                 + ") AS "
@@ -150,19 +161,17 @@ final class FileSelector {
     return selectList.toString();
   }
 
-  /**
-   * An Iceberg timestamp counts from the epoch whatever the file's annotation, but a cast would
-   * apply the time zone.
-   */
-  private String formatValue(SchemaElement element, Column column) {
+  /** A cast of an instant to a timestamp would apply the time zone. */
+  private String formatValue(ParquetField field, Column column) {
+    if (input.fieldMapping() != null) {
+      return IcebergAnnotations.formatValue(field, column);
+    }
+    SchemaElement element = field.getRoot();
     String value = Sql.quoteIdentifier(column.name());
     boolean isInstant =
         element.isSetLogicalType()
             && element.getLogicalType().isSetTIMESTAMP()
             && element.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC();
-    if (input.fieldMapping() != null && !isInstant && column.type().equals(SqlTypes.TIMESTAMPTZ)) {
-      return "make_timestamptz(epoch_us(" + value + "))";
-    }
     return isInstant && column.type().equals("TIMESTAMP")
         ? "make_timestamp(epoch_us(" + value + "))"
         : value;

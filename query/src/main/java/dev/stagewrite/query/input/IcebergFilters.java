@@ -2,6 +2,14 @@ package dev.stagewrite.query.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.transforms.Transform;
 import java.math.BigDecimal;
 import java.util.List;
 import org.apache.iceberg.Schema;
@@ -17,7 +25,7 @@ import org.apache.iceberg.types.Types;
 final class IcebergFilters {
   private IcebergFilters() {}
 
-  static Expression toExpression(List<RangeFilter> filters, Schema schema) {
+  static Expression toExpression(List<RangeFilter> filters, Schema schema, List<PartitionSpec> specs) {
     Expression conjunction = Expressions.alwaysTrue();
     for (RangeFilter filter : filters) {
       String name = filter.column().name();
@@ -26,11 +34,44 @@ final class IcebergFilters {
       boolean hasZero =
           RangeFilter.isFloatingPoint(filter.column())
               && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
-      if (!name.contains(".") && type.isPrimitiveType() && !hasZero) {
+      if (!name.contains(".") && type.isPrimitiveType() && !hasZero && !mayOverflow(filter, schema, specs)) {
         conjunction = Expressions.and(conjunction, toPredicate(filter, type));
       }
     }
     return conjunction;
+  }
+
+  /** Iceberg truncates a lower limit near the lowest integer to a positive one. */
+  private static boolean mayOverflow(RangeFilter filter, Schema schema, List<PartitionSpec> specs) {
+    Types.NestedField column = schema.asStruct().field(filter.column().name());
+    return (column.type() instanceof Types.IntegerType || column.type() instanceof Types.LongType)
+        && toPredicate(filter, column.type()) instanceof UnboundPredicate<?> predicate
+        && (predicate.op() == Expression.Operation.GT
+            || predicate.op() == Expression.Operation.GT_EQ)
+        && specs.stream()
+            .flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream())
+            .map(PartitionField::transform)
+            .filter(Transform::preservesOrder)
+            .anyMatch(transform -> isIncreased(transform, column.type(), predicate.literal()));
+  }
+
+  private static <S> boolean isIncreased(Transform<S, ?> transform, Type type, Literal<?> limit) {
+    S value = limit.<S>to(type).value();
+    return ((Number) transform.bind(type).apply(value)).longValue() > ((Number) value).longValue();
+  }
+
+  /**
+   * Returns whether a file has bounds from before a date column was promoted to a timestamp.
+   * Iceberg's evaluator would take their days for microseconds.
+   */
+  static boolean hasDateBounds(DataFile file, Schema schema) {
+    return Stream.of(file.lowerBounds(), file.upperBounds())
+        .filter(Objects::nonNull)
+        .flatMap(bounds -> bounds.entrySet().stream())
+        .anyMatch(
+            bound ->
+                schema.findType(bound.getKey()) instanceof Types.TimestampType
+                    && bound.getValue().remaining() == Integer.BYTES);
   }
 
   private static Expression toPredicate(RangeFilter filter, Type type) {

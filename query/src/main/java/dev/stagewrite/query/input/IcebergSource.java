@@ -2,6 +2,7 @@ package dev.stagewrite.query.input;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. It reads manifests only: no footer and no listing. */
 public final class IcebergSource implements InputSource {
+  private static final int MAXIMUM_FORMAT_VERSION = 3;
   private static final List<String> MANIFEST_COLUMNS =
       List.of(
           "file_path",
@@ -96,6 +98,11 @@ public final class IcebergSource implements InputSource {
     this.location = location;
     this.metadata = metadata;
     this.snapshot = snapshot;
+    if (metadata.formatVersion() > MAXIMUM_FORMAT_VERSION) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s has Iceberg format version %d; versions 1 to %d are supported",
+          location, metadata.formatVersion(), MAXIMUM_FORMAT_VERSION);
+    }
     schema = getSchema(metadata, snapshot);
     columns = IcebergTypes.toColumns(schema);
     if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
@@ -214,7 +221,7 @@ public final class IcebergSource implements InputSource {
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
     Expression filter =
-        IcebergFilters.toExpression(RangeFilter.parseFilters(filters, columns), schema);
+        IcebergFilters.toExpression(RangeFilter.parseFilters(filters, columns), schema, metadata.specs());
     Map<Integer, PartitionSpec> specs = new HashMap<>();
     manifests.forEach(
         manifest ->
@@ -252,7 +259,10 @@ public final class IcebergSource implements InputSource {
                     : FILTERED_MANIFEST_COLUMNS)) {
       for (DataFile file : reader) {
         fileCount++;
-        if (!partitionEvaluator.eval(file.partition()) || !metricsEvaluator.eval(file)) {
+        boolean hasDateBounds =
+            metadata.formatVersion() >= 3 && IcebergFilters.hasDateBounds(file, schema);
+        if (!partitionEvaluator.eval(file.partition())
+            || (!hasDateBounds && !metricsEvaluator.eval(file))) {
           continue;
         }
         if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
@@ -322,7 +332,7 @@ public final class IcebergSource implements InputSource {
                     .filter(type -> type != null && type.isNestedType())
                     .distinct()
                     .count()
-                > 1;
+                > 1 || hasNestedAliases(field);
         field
             .names()
             .forEach(
@@ -331,5 +341,21 @@ public final class IcebergSource implements InputSource {
       }
     }
     return idsByName;
+  }
+
+  /** Returns whether the mapping of a column names a nested field otherwise than the schema. */
+  private boolean hasNestedAliases(MappedField column) {
+    Type type = schema.findType(column.id());
+    if (type == null || type.isPrimitiveType() || column.nestedMapping() == null) {
+      return false;
+    }
+    return type.asNestedType().fields().stream()
+        .anyMatch(
+            field -> {
+              MappedField mapped = column.nestedMapping().field(field.fieldId());
+              return mapped == null
+                  || (type.isStructType() && !mapped.names().equals(Set.of(field.name())))
+                  || hasNestedAliases(mapped);
+            });
   }
 }

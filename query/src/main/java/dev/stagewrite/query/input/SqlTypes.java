@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import java.util.function.UnaryOperator;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import java.util.ArrayList;
@@ -91,6 +92,55 @@ final class SqlTypes {
         .collect(Collectors.joining(", ", "STRUCT(", ")"));
   }
 
+  static boolean isList(String type) {
+    return type.endsWith("[]");
+  }
+
+  static boolean isStruct(String type) {
+    return type.startsWith("STRUCT(") && !isList(type);
+  }
+
+  /** Returns a struct's fields, a list's element, or a map's key and value. */
+  static List<Column> listChildren(String type) {
+    if (isList(type)) {
+      return List.of(new Column("element", type.substring(0, type.length() - 2)));
+    }
+    if (type.startsWith("MAP(")) {
+      List<String> types = splitArguments(type);
+      return List.of(new Column("key", types.get(0)), new Column("value", types.get(1)));
+    }
+    return isStruct(type)
+        ? splitArguments(type).stream().map(text -> parseField(text).orElseThrow()).toList()
+        : List.of();
+  }
+
+  /** Returns {@code type} with {@code mapType} applied to the type of each child. */
+  static String mapChildren(String type, UnaryOperator<String> mapType) {
+    List<Column> children =
+        listChildren(type).stream()
+            .map(child -> new Column(child.name(), mapType.apply(child.type())))
+            .toList();
+    if (children.isEmpty()) {
+      return type;
+    }
+    if (isList(type)) {
+      return children.get(0).type() + "[]";
+    }
+    return isStruct(type)
+        ? formatStruct(children)
+        : "MAP(" + children.get(0).type() + ", " + children.get(1).type() + ")";
+  }
+
+  private static Optional<Column> parseField(String text) {
+    Matcher matcher = FIELD_PATTERN.matcher(text);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    String name =
+        matcher.group(1) != null ? matcher.group(1).replace("\"\"", "\"") : matcher.group(2);
+    return Optional.of(new Column(name, matcher.group(3)));
+  }
+
   /**
    * Returns the narrowest common type, or empty if there is none. Struct fields are matched by
    * name.
@@ -161,14 +211,13 @@ final class SqlTypes {
     Map<String, Column> fields = new LinkedHashMap<>();
     for (String text :
         Stream.concat(splitArguments(left).stream(), splitArguments(right).stream()).toList()) {
-      Matcher matcher = FIELD_PATTERN.matcher(text);
-      if (!matcher.matches()) {
+      Column field = parseField(text).orElse(null);
+      if (field == null) {
         return Optional.empty();
       }
-      String name =
-          matcher.group(1) != null ? matcher.group(1).replace("\"\"", "\"") : matcher.group(2);
+      String name = field.name();
       Column known = fields.getOrDefault(foldName(name), new Column(name, NULL_TYPE));
-      Optional<String> type = mergeTypes(known.type(), matcher.group(3));
+      Optional<String> type = mergeTypes(known.type(), field.type());
       if (type.isEmpty()) {
         return type;
       }
