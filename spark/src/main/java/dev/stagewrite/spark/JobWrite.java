@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * The driver's side of one write. It is the only committer of its plan, and accepts for each
  * partition the generation of the task result that Spark accepted.
  *
- * <p>Spark keeps every task result until the commit, so a result holds only two integers. The
+ * <p>Spark keeps every task result until the commit, so a result holds only three integers. The
  * records are read from the store and encoded into manifests while the stage runs.
  */
 final class JobWrite implements BatchWrite {
@@ -104,7 +104,7 @@ final class JobWrite implements BatchWrite {
   @Override
   public void onDataWriterCommit(WriterCommitMessage message) {
     TaskResult result = (TaskResult) message;
-    guard.checkStageAttempt(jobId, result.stageAttempt());
+    guard.checkStageAttempt(jobId, result.stageId(), result.stageAttempt());
     requireNonNull(runningJob).stageAttempts().set(result.batchIndex(), result.stageAttempt());
     collectorPool.execute(() -> collectFragment(result));
   }

@@ -68,7 +68,7 @@ record WriteOptions(
         parseOverwriteMode(options.get(OVERWRITE_MODE)),
         Objects.requireNonNullElse(
             parseNumber(options, TARGET_FILE_SIZE, 1), DEFAULT_TARGET_FILE_SIZE_BYTES),
-        StoreSettings.fromOptions(options));
+        StoreSettings.fromOptions(options, System.getenv()));
   }
 
   private static List<String> parsePartitionFields(

@@ -84,7 +84,8 @@ final class FileSelector {
     }
   }
 
-  private Map<String, ParquetField> matchFields(InputFile file, ParquetFooter footer) throws IOException {
+  private Map<String, ParquetField> matchFields(InputFile file, ParquetFooter footer)
+      throws IOException {
     Map<String, ParquetField> fieldsByName = new HashMap<>();
     for (ParquetField field : footer.getFields()) {
       String name =

@@ -2,19 +2,19 @@ package dev.stagewrite.query.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.expressions.Literal;
-import org.apache.iceberg.expressions.UnboundPredicate;
-import org.apache.iceberg.transforms.Transform;
-import java.math.BigDecimal;
-import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -25,7 +25,8 @@ import org.apache.iceberg.types.Types;
 final class IcebergFilters {
   private IcebergFilters() {}
 
-  static Expression toExpression(List<RangeFilter> filters, Schema schema, List<PartitionSpec> specs) {
+  static Expression toExpression(
+      List<RangeFilter> filters, Schema schema, List<PartitionSpec> specs) {
     Expression conjunction = Expressions.alwaysTrue();
     for (RangeFilter filter : filters) {
       String name = filter.column().name();
@@ -34,7 +35,10 @@ final class IcebergFilters {
       boolean hasZero =
           RangeFilter.isFloatingPoint(filter.column())
               && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
-      if (!name.contains(".") && type.isPrimitiveType() && !hasZero && !mayOverflow(filter, schema, specs)) {
+      if (!name.contains(".")
+          && type.isPrimitiveType()
+          && !hasZero
+          && !mayOverflow(filter, schema, specs)) {
         conjunction = Expressions.and(conjunction, toPredicate(filter, type));
       }
     }

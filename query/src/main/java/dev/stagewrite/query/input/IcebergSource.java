@@ -2,7 +2,6 @@ package dev.stagewrite.query.input;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -19,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
@@ -221,7 +221,8 @@ public final class IcebergSource implements InputSource {
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
     Expression filter =
-        IcebergFilters.toExpression(RangeFilter.parseFilters(filters, columns), schema, metadata.specs());
+        IcebergFilters.toExpression(
+            RangeFilter.parseFilters(filters, columns), schema, metadata.specs());
     Map<Integer, PartitionSpec> specs = new HashMap<>();
     manifests.forEach(
         manifest ->
@@ -328,11 +329,12 @@ public final class IcebergSource implements InputSource {
       if (field.id() != null) {
         boolean hasChanged =
             metadata.schemas().stream()
-                    .map(version -> version.findType(field.id()))
-                    .filter(type -> type != null && type.isNestedType())
-                    .distinct()
-                    .count()
-                > 1 || hasNestedAliases(field);
+                        .map(version -> version.findType(field.id()))
+                        .filter(type -> type != null && type.isNestedType())
+                        .distinct()
+                        .count()
+                    > 1
+                || hasNestedAliases(field);
         field
             .names()
             .forEach(

@@ -1,6 +1,5 @@
 package dev.stagewrite.query.input;
 
-import java.util.function.UnaryOperator;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

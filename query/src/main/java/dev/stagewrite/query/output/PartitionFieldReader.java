@@ -2,17 +2,14 @@ package dev.stagewrite.query.output;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.StagewriteException;
-import java.math.BigDecimal;
+import dev.stagewrite.core.table.PartitionTransform;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
-import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +20,7 @@ final class PartitionFieldReader {
   private final PartitionField field;
   private final FieldReader source;
   private final LeafColumn column;
-  private final Function<Object, Object> transform;
+  private final PartitionTransform transform;
   private final ValueBuffer values;
   private Entries entries = Entries.ofRange(0, 0);
 
@@ -38,7 +35,6 @@ final class PartitionFieldReader {
     }
   }
 
-  @SuppressWarnings("unchecked") // The spec has checked the transform against the column's type.
   PartitionFieldReader(PartitionField field, ParquetSchema schema, List<FieldReader> readers) {
     this.field = field;
     source =
@@ -47,7 +43,7 @@ final class PartitionFieldReader {
             .findFirst()
             .orElseThrow();
     column = schema.getLeaf(field.sourceId());
-    transform = (Function<Object, Object>) field.transform().bind(column.type());
+    transform = new PartitionTransform(field, column.name(), column.type());
     values = new ValueBuffer(column.isBinary());
   }
 
@@ -66,8 +62,8 @@ final class PartitionFieldReader {
       range.addCounts(rows.count(), values);
       range.addBounds(values);
       if (range.hasSafeBounds()) {
-        Object lowest = applyTransform(requireNonNull(range.getMinimum()));
-        if (Objects.equals(lowest, applyTransform(requireNonNull(range.getMaximum())))) {
+        Object lowest = transform.applyTransform(requireNonNull(range.getMinimum()));
+        if (Objects.equals(lowest, transform.applyTransform(requireNonNull(range.getMaximum())))) {
           return new CodedValues(Collections.singletonList(lowest), null);
         }
       }
@@ -85,7 +81,7 @@ final class PartitionFieldReader {
     int[] codeById = new int[distinctValues.getCount()];
     for (int id = 0; id < codeById.length; id++) {
       Object value =
-          applyTransform(
+          transform.applyTransform(
               column.isBinary()
                   ? column.toObject(distinctValues.getString(id))
                   : column.toObject(distinctValues.getWords()[id]));
@@ -96,29 +92,5 @@ final class PartitionFieldReader {
       codes[row] = entries.indexes()[row] < 0 ? 0 : codeById[(int) ids[index++]];
     }
     return new CodedValues(new ArrayList<>(codeByValue.keySet()), codes);
-  }
-
-  private @Nullable Object applyTransform(Object value) {
-    if (!field.transform().preservesOrder() || field.transform().isIdentity()) {
-      return transform.apply(value);
-    }
-    // Iceberg Java assigns 00:00:00.999999 before 1970 to the previous unit; whole seconds are
-    // exact.
-    Object result =
-        transform.apply(
-            column.type() instanceof Types.TimestampType
-                ? (Object) (Math.floorDiv((Long) value, 1_000_000) * 1_000_000)
-                : value);
-    boolean hasOverflowed =
-        result instanceof BigDecimal decimal
-            ? decimal.precision() > ((Types.DecimalType) column.type()).precision()
-            : result instanceof Number number
-                && (number.longValue() < 0) != (((Number) value).longValue() < 0);
-    if (hasOverflowed) {
-      throw StagewriteException.ofInvalidInput(
-          "Column '%s' has the value %s, whose partition value under %s overflows its type",
-          column.name(), value, field.transform());
-    }
-    return result instanceof CharSequence text ? text.toString() : result;
   }
 }

@@ -10,23 +10,6 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.SingleValueParser;
-import org.apache.iceberg.expressions.Literal;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Type;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.NanoTime;
-import org.apache.parquet.example.data.simple.SimpleGroup;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.example.ExampleParquetWriter;
-import org.apache.parquet.io.LocalOutputFile;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.MessageTypeParser;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -38,20 +21,37 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads tables that Iceberg's own library wrote. */
 class IcebergInputTest extends InputTestBase {
@@ -370,9 +370,12 @@ class IcebergInputTest extends InputTestBase {
                         2,
                         "events",
                         Types.ListType.ofOptional(
-                            3, Types.StructType.of(Types.NestedField.optional(4, "time", instant)))),
+                            3,
+                            Types.StructType.of(Types.NestedField.optional(4, "time", instant)))),
                     Types.NestedField.optional(
-                        5, "times", Types.MapType.ofOptional(6, 7, Types.IntegerType.get(), instant)),
+                        5,
+                        "times",
+                        Types.MapType.ofOptional(6, 7, Types.IntegerType.get(), instant)),
                     Types.NestedField.optional(8, "local", Types.TimestampType.withoutZone()),
                     Types.NestedField.optional(9, "instant", instant),
                     Types.NestedField.optional(10, "a \"b\", c", instant))))
@@ -414,7 +417,8 @@ class IcebergInputTest extends InputTestBase {
   void keepsFileWithDateBoundsOfATimestampColumn() throws IOException {
     createTable(
         PartitionSpec.builderFor(createSchema(Types.TimestampType.withoutZone())).build(), 3);
-    Map<Integer, ByteBuffer> bounds = Map.of(1, Conversions.toByteBuffer(Types.DateType.get(), 365));
+    Map<Integer, ByteBuffer> bounds =
+        Map.of(1, Conversions.toByteBuffer(Types.DateType.get(), 365));
     appendFile(
         fixture.writeParquet("1.parquet", "SELECT DATE '1971-01-01' x", "FIELD_IDS {x: 1}"),
         DataFiles.builder(table.spec())

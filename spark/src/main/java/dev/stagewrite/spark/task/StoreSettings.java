@@ -21,10 +21,18 @@ import java.util.TreeMap;
  */
 public record StoreSettings(Map<String, String> overrides) implements Serializable {
   private static final String ENDPOINTS_VARIABLE = "STAGEWRITE_S3_ENDPOINTS";
-  private static final String URL_VARIABLE = "AWS_ENDPOINT_URL";
   private static final String REGION_VARIABLE = "AWS_REGION";
   private static final String ACCESS_KEY_VARIABLE = "AWS_ACCESS_KEY_ID";
   private static final String SESSION_TOKEN_VARIABLE = "AWS_SESSION_TOKEN";
+
+  /** The variables that select the store. An executor's own values are ignored. */
+  private static final Set<String> ADDRESS_VARIABLES =
+      Set.of(
+          ENDPOINTS_VARIABLE,
+          "AWS_ENDPOINT_URL_S3",
+          "AWS_ENDPOINT_URL",
+          REGION_VARIABLE,
+          "AWS_DEFAULT_REGION");
 
   /** The environment variable that each write option replaces. */
   public static final Map<String, String> VARIABLE_BY_OPTION =
@@ -44,13 +52,14 @@ public record StoreSettings(Map<String, String> overrides) implements Serializab
       Caffeine.newBuilder().maximumSize(16).build(StoreSettings::createEnvironment);
 
   /** Combines the write options with the driver's environment variables. */
-  public static StoreSettings fromOptions(Map<String, String> options) {
+  public static StoreSettings fromOptions(
+      Map<String, String> options, Map<String, String> variables) {
     if (options.containsKey("s3.access-key-id") != options.containsKey("s3.secret-access-key")) {
       throw StagewriteException.ofInvalidInput(
           "Options s3.access-key-id and s3.secret-access-key must be set together");
     }
-    Map<String, String> overrides = new TreeMap<>(System.getenv());
-    overrides.keySet().retainAll(Set.of(ENDPOINTS_VARIABLE, URL_VARIABLE, REGION_VARIABLE));
+    Map<String, String> overrides = new TreeMap<>(variables);
+    overrides.keySet().retainAll(ADDRESS_VARIABLES);
     VARIABLE_BY_OPTION.forEach(
         (option, variable) -> {
           String value = options.get(option);
@@ -68,7 +77,7 @@ public record StoreSettings(Map<String, String> overrides) implements Serializab
 
   private Environment createEnvironment() {
     Map<String, String> variables = new HashMap<>(System.getenv());
-    variables.keySet().removeAll(Set.of(ENDPOINTS_VARIABLE, URL_VARIABLE));
+    variables.keySet().removeAll(ADDRESS_VARIABLES);
     if (overrides.containsKey(ACCESS_KEY_VARIABLE)) {
       variables.remove(SESSION_TOKEN_VARIABLE);
     }

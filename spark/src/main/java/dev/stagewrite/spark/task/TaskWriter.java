@@ -3,6 +3,7 @@ package dev.stagewrite.spark.task;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.table.PartitionTransform;
 import dev.stagewrite.spark.parquet.ParquetOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,8 +14,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.Accessor;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.spark.SparkEnv;
@@ -41,6 +45,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private final long targetFileSizeBytes;
   private final PartitionKey key;
   private final RowStruct rowStruct;
+  private final List<PartitionSource> sources = new ArrayList<>();
   private final Map<PartitionKey, Partition> partitionByKey = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<Partition, ParquetOutput> openFiles = new HashMap<>();
@@ -48,6 +53,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private @Nullable RowSorter deferredRows;
   private long rowCount;
   private long sizeBytes;
+
+  private record PartitionSource(Accessor<StructLike> accessor, PartitionTransform transform) {}
 
   /** A table partition; {@code index} is the order of its first occurrence. */
   private static final class Partition {
@@ -73,6 +80,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
     this.targetFileSizeBytes = targetFileSizeBytes;
     this.key = new PartitionKey(spec, spec.schema());
     this.rowStruct = new RowStruct(spec.schema().asStruct(), schema);
+    for (PartitionField field : spec.fields()) {
+      int sourceId = field.sourceId();
+      sources.add(
+          new PartitionSource(
+              spec.schema().accessorForField(sourceId),
+              new PartitionTransform(
+                  field,
+                  spec.schema().findColumnName(sourceId),
+                  spec.schema().findType(sourceId))));
+    }
   }
 
   @Override
@@ -89,7 +106,12 @@ final class TaskWriter implements DataWriter<InternalRow> {
   }
 
   private Partition findPartition(InternalRow row) {
-    key.partition(rowStruct.wrapRow(row));
+    rowStruct.wrapRow(row);
+    for (int index = 0; index < sources.size(); index++) {
+      PartitionSource source = sources.get(index);
+      Object value = source.accessor().get(rowStruct);
+      key.set(index, value == null ? null : source.transform().applyTransform(value));
+    }
     if (lastPartition == null || !lastPartition.key.equals(key)) {
       lastPartition = partitionByKey.get(key);
       if (lastPartition == null) {
@@ -156,7 +178,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     attempt.stageFragment();
     TaskContext.get().taskMetrics().outputMetrics().setRecordsWritten(rowCount);
     TaskContext.get().taskMetrics().outputMetrics().setBytesWritten(sizeBytes);
-    return new TaskResult(attempt.getBatchIndex(), stageAttempt);
+    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().stageId(), stageAttempt);
   }
 
   /** Deletes nothing from the store: this attempt's record may have won. */
