@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Option;
 @Command(name = "deployed-cluster", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class DeployedClusterBenchmark implements Runnable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration TIMELINE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration ZOMBIE_TIMEOUT = Duration.ofSeconds(20);
   private final Environment environment = Environment.fromVariables(System.getenv());
   private final Set<String> readerAnswers = ConcurrentHashMap.newKeySet();
@@ -71,6 +73,12 @@ public final class DeployedClusterBenchmark implements Runnable {
 
   @Option(names = "--runs", description = "Jobs to run, one after another.")
   private int runCount = 1;
+
+  @Option(
+      names = "--skip-verify",
+      description =
+          "For inputs that do not fit on one machine: compare 'stagewrite verify' with expected-checksum afterwards.")
+  private boolean skipsVerification;
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -100,8 +108,12 @@ public final class DeployedClusterBenchmark implements Runnable {
     System.out.printf(
         "%d polls without an error saw only whole versions %s; %d concurrent gc runs%n",
         pollCount.sum(), readerAnswers, cleanupCount.sum());
-    System.out.println(
-        new TableVerifier(environment).verifyTable(table.getLocation(), null, true).requireValid());
+    if (!skipsVerification) {
+      System.out.println(
+          new TableVerifier(environment)
+              .verifyTable(table.getLocation(), null, true)
+              .requireValid());
+    }
   }
 
   private CommitResult timeJob(Table table) {
@@ -121,6 +133,7 @@ public final class DeployedClusterBenchmark implements Runnable {
     CoordinatorClient client = CoordinatorClient.fromVariables(System.getenv()).orElseThrow();
     long startNanos = System.nanoTime();
     AtomicLong plannedAtNanos = new AtomicLong();
+    Map<Long, Integer> stagedCountsByInterval = new ConcurrentSkipListMap<>();
     JobProgress progress;
     try (ProgressBar bar = ProgressBar.onStandardError()) {
       progress =
@@ -128,6 +141,9 @@ public final class DeployedClusterBenchmark implements Runnable {
               new JobSubmission(query, 0.04, zombieCount),
               bar.andThen(
                   update -> {
+                    stagedCountsByInterval.put(
+                        (System.nanoTime() - startNanos) / TIMELINE_INTERVAL.toNanos(),
+                        update.stagedBatchCount());
                     if (update.batchCount() > 0) {
                       plannedAtNanos.compareAndSet(0, System.nanoTime());
                     }
@@ -144,6 +160,11 @@ public final class DeployedClusterBenchmark implements Runnable {
         progress.replayCountsByCause(),
         progress.rowCount(),
         progress.sizeBytes() / 1_000_000);
+    System.out.println(
+        "staged batches every "
+            + TIMELINE_INTERVAL.toSeconds()
+            + " s: "
+            + stagedCountsByInterval.values());
     if (zombieCount > 0) {
       awaitZombieWrites(client, progress);
     }

@@ -144,13 +144,13 @@ public final class StoreBenchmark implements Callable<Integer> {
     StoreLoad load = new StoreLoad(cluster, 16, Duration.ofSeconds(seconds));
     System.out.println(
         "longest write with a leader paused: "
-            + load.measureFailover(0, "STOP").toMillis()
+            + load.measureFailover(cluster, 0, "STOP").toMillis()
             + " ms");
     cluster.sendSignal(0, "CONT");
     Thread.sleep(RECOVERY_MILLIS);
     System.out.println(
         "longest write with a leader killed: "
-            + load.measureFailover(1, "KILL").toMillis()
+            + load.measureFailover(cluster, 1, "KILL").toMillis()
             + " ms");
   }
 }

@@ -168,6 +168,16 @@ public final class StoreCluster implements AutoCloseable {
     return endpoints;
   }
 
+  /**
+   * Returns the clients over which a load spreads its threads. With a peer, a thread keeps to one
+   * node, because another SeaweedFS filer may not know its keys yet.
+   */
+  List<S3ObjectStore> createClients() {
+    return kind == Kind.STAGEWRITE
+        ? List.of(createClient(String.join(",", endpoints)))
+        : endpoints.stream().map(StoreCluster::createClient).toList();
+  }
+
   /** Returns a client of comma-separated endpoints. */
   public static S3ObjectStore createClient(String endpointList) {
     Map<String, String> variables = new HashMap<>(CREDENTIALS);

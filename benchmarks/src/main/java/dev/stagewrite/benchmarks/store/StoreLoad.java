@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,20 +30,34 @@ public final class StoreLoad {
   private static final int LARGE_READ_COUNT = 4;
   private static final Payload SMALL = generatePayload(1024);
   private static final Payload LARGE = generatePayload(LARGE_BYTES);
-  private final StoreCluster cluster;
+  private final DoubleSupplier serverCpuSeconds;
   private final int threadCount;
   private final Duration duration;
-  // A thread keeps to one node, because another SeaweedFS filer may not know its keys yet.
   private final List<S3ObjectStore> clients;
 
   /** The wall time of a load, and the CPU time of the servers and of this process. */
   private record Usage(double wallSeconds, double serverSeconds, double clientSeconds) {}
 
+  private record Rates(int writeCount, Usage writes, int readCount, Usage reads) {}
+
   public StoreLoad(StoreCluster cluster, int threadCount, Duration duration) {
-    this.cluster = cluster;
+    this(cluster.createClients(), cluster::readCpuSeconds, threadCount, duration);
+  }
+
+  /** Creates a load on a remote store, whose CPU time is unknown. */
+  public StoreLoad(S3ObjectStore client, int threadCount, Duration duration) {
+    this(List.of(client), () -> Double.NaN, threadCount, duration);
+  }
+
+  private StoreLoad(
+      List<S3ObjectStore> clients,
+      DoubleSupplier serverCpuSeconds,
+      int threadCount,
+      Duration duration) {
+    this.clients = clients;
+    this.serverCpuSeconds = serverCpuSeconds;
     this.threadCount = threadCount;
     this.duration = duration;
-    clients = cluster.getEndpoints().stream().map(StoreCluster::createClient).toList();
   }
 
   private static Payload generatePayload(int sizeBytes) {
@@ -53,32 +68,52 @@ public final class StoreLoad {
 
   /** Creates 1 KB objects with If-None-Match, then reads them with a skew toward the first. */
   public String measureSmallObjects() throws InterruptedException, ExecutionException {
+    Rates rates = measureRates(SMALL, () -> {});
+    return formatRate("PUT", rates.writeCount(), rates.writes())
+        + "; "
+        + formatRate("GET", rates.readCount(), rates.reads());
+  }
+
+  /**
+   * Runs the same load with objects of {@code sizeBytes}, and {@code barrier} before the writes and
+   * before the reads.
+   */
+  public String measureObjects(int sizeBytes, Runnable barrier)
+      throws InterruptedException, ExecutionException {
+    Rates rates = measureRates(generatePayload(sizeBytes), barrier);
+    return String.format(
+        Locale.ROOT,
+        "PUT/s=%.2f GET/s=%.2f",
+        rates.writeCount() / rates.writes().wallSeconds(),
+        rates.readCount() / rates.reads().wallSeconds());
+  }
+
+  private Rates measureRates(Payload payload, Runnable barrier)
+      throws InterruptedException, ExecutionException {
     Location prefix = Location.of("warehouse", UUID.randomUUID().toString());
     int[] writeCounts = new int[threadCount];
     int[] readCounts = new int[threadCount];
+    barrier.run();
     Usage writes =
         runUntilDeadline(
             thread ->
                 writeObject(
                     getClient(thread),
                     prefix.resolve(thread + "/" + writeCounts[thread]++),
-                    SMALL,
+                    payload,
                     WriteCondition.IF_ABSENT));
+    barrier.run();
     Usage reads =
         runUntilDeadline(
             thread -> {
               int index =
                   (int)
                       (writeCounts[thread] * Math.pow(ThreadLocalRandom.current().nextDouble(), 3));
-              requireChecksum(
-                  Payload.of(getClient(thread).readObject(prefix.resolve(thread + "/" + index)))
-                      .getCrc32c(),
-                  SMALL);
+              verifyObject(getClient(thread), prefix.resolve(thread + "/" + index), payload);
               readCounts[thread]++;
             });
-    return formatRate("PUT", IntStream.of(writeCounts).sum(), writes)
-        + "; "
-        + formatRate("GET", IntStream.of(readCounts).sum(), reads);
+    return new Rates(
+        IntStream.of(writeCounts).sum(), writes, IntStream.of(readCounts).sum(), reads);
   }
 
   /** Writes 36 MB objects, reads each several times, and deletes them. */
@@ -103,20 +138,7 @@ public final class StoreLoad {
             thread -> {
               for (int pass = 0; pass < LARGE_READ_COUNT; pass++) {
                 for (Location key : listKeys.apply(thread)) {
-                  CRC32C checksum = new CRC32C();
-                  getClient(thread)
-                      .readRange(
-                          key,
-                          null,
-                          0,
-                          LARGE_BYTES,
-                          (position, data) -> {
-                            if (position == 0) {
-                              checksum.reset();
-                            }
-                            checksum.update(data);
-                          });
-                  requireChecksum((int) checksum.getValue(), LARGE);
+                  verifyObject(getClient(thread), key, LARGE);
                 }
               }
             });
@@ -131,7 +153,7 @@ public final class StoreLoad {
   /**
    * Signals a node while a client of all endpoints writes to all groups; returns the longest write.
    */
-  public Duration measureFailover(int node, String signal)
+  public Duration measureFailover(StoreCluster cluster, int node, String signal)
       throws InterruptedException, ExecutionException, IOException {
     LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
     ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -170,7 +192,24 @@ public final class StoreLoad {
     return clients.get(thread % clients.size());
   }
 
-  private static void requireChecksum(int actual, Payload expected) {
+  private static void verifyObject(S3ObjectStore client, Location location, Payload expected) {
+    CRC32C checksum = new CRC32C();
+    if (expected.getSizeBytes() <= SMALL.getSizeBytes()) {
+      checksum.update(client.readObject(location));
+    } else {
+      client.readRange(
+          location,
+          null,
+          0,
+          expected.getSizeBytes(),
+          (position, data) -> {
+            if (position == 0) {
+              checksum.reset();
+            }
+            checksum.update(data);
+          });
+    }
+    int actual = (int) checksum.getValue();
     if (actual != expected.getCrc32c()) {
       throw new IllegalStateException(
           "A read returned CRC32C " + actual + ", expected " + expected.getCrc32c());
@@ -214,7 +253,7 @@ public final class StoreLoad {
   private Usage readUsage() {
     return new Usage(
         System.nanoTime() / 1e9,
-        cluster.readCpuSeconds(),
+        serverCpuSeconds.getAsDouble(),
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0);
   }
 

@@ -59,13 +59,26 @@ public final class Workload {
                 generateFile(
                     environment,
                     getEventsFile(root, firstIndex + index),
-                    "SET VARIABLE seed = "
-                        + SEED
-                        + "; SET VARIABLE file_index = "
-                        + (firstIndex + index)
-                        + "; SET VARIABLE row_count = "
-                        + rowsPerFile,
+                    formatEventsVariables(firstIndex + index, rowsPerFile),
                     readSql("generate_events.sql")));
+  }
+
+  /**
+   * Defines {@code rates}, and {@code events} with the rows of one file, without writing a file.
+   */
+  public static void createInputViews(Engine engine, int fileIndex, int rowsPerFile) {
+    engine.execute(formatEventsVariables(fileIndex, rowsPerFile));
+    engine.execute("CREATE OR REPLACE VIEW events AS " + readSql("generate_events.sql"));
+    engine.execute("CREATE OR REPLACE VIEW rates AS " + readSql("generate_rates.sql"));
+  }
+
+  private static String formatEventsVariables(int fileIndex, int rowsPerFile) {
+    return "SET VARIABLE seed = "
+        + SEED
+        + "; SET VARIABLE file_index = "
+        + fileIndex
+        + "; SET VARIABLE row_count = "
+        + rowsPerFile;
   }
 
   /** Returns the location of one events file. */

@@ -15,14 +15,14 @@ import java.util.stream.Collectors;
  * The count of some rows and the sum of their 64-bit hashes. Unlike XOR, a sum changes when a row
  * is doubled.
  */
-record RowChecksum(long rowCount, long hashSum) {
+public record RowChecksum(long rowCount, long hashSum) {
   static final RowChecksum EMPTY = new RowChecksum(0, 0);
 
   /**
    * Sums the rows of {@code sql}, converted to {@code columns} by name. A column that it lacks is
    * NULL.
    */
-  static RowChecksum compute(Engine engine, String sql, List<Column> columns) {
+  public static RowChecksum compute(Engine engine, String sql, List<Column> columns) {
     Set<String> names =
         engine.describeQuery("FROM (" + sql + ")").stream()
             .map(column -> column.name().toLowerCase(Locale.ROOT))
@@ -55,11 +55,11 @@ record RowChecksum(long rowCount, long hashSum) {
         .get(0);
   }
 
-  RowChecksum addRows(RowChecksum other) {
+  public RowChecksum addRows(RowChecksum other) {
     return new RowChecksum(rowCount + other.rowCount, hashSum + other.hashSum);
   }
 
-  String formatHashSum() {
+  public String formatHashSum() {
     return HexFormat.of().toHexDigits(hashSum);
   }
 }
