@@ -101,7 +101,16 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Returns whether the reserve is free. */
   public boolean hasSpace() {
-    return getFreeBytes() >= reservedBytes;
+    return hasFreeBytes(reservedBytes);
+  }
+
+  /** Returns whether {@code sizeBytes} are free; false if the file system cannot be queried. */
+  public boolean hasFreeBytes(long sizeBytes) {
+    try {
+      return getFreeBytes() >= sizeBytes;
+    } catch (UncheckedIOException e) {
+      return false;
+    }
   }
 
   private long getFreeBytes() {

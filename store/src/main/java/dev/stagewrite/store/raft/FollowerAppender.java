@@ -20,6 +20,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 250;
   private static final long LIVENESS_INTERVAL_MILLIS = 200;
   private final Semaphore wakeUps = new Semaphore(0);
   private final RaftTransport transport;
@@ -77,10 +79,10 @@ final class FollowerAppender extends LogAppenderBase {
         SnapshotInfo snapshot = shouldInstallSnapshot();
         if (snapshot != null) {
           sendSnapshot(snapshot);
-        } else if (shouldSendAppendEntries()) {
+        } else if (hasAppendEntries() || getMillisUntilHeartbeat() <= 0) {
           sendEntries();
         } else {
-          wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+          wakeUps.tryAcquire(getMillisUntilHeartbeat(), TimeUnit.MILLISECONDS);
         }
       } catch (IOException | ExecutionException | RuntimeException e) {
         if (e instanceof RaftLogIOException && isRunning() && shouldInstallSnapshot() == null) {
@@ -93,6 +95,10 @@ final class FollowerAppender extends LogAppenderBase {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  private long getMillisUntilHeartbeat() {
+    return HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcResponseTime().elapsedTimeMs();
   }
 
   private void sendEntries() throws IOException, ExecutionException, InterruptedException {
@@ -119,7 +125,13 @@ final class FollowerAppender extends LogAppenderBase {
 
   private AppendEntriesRequestProto buildRequest() throws IOException {
     AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
-    return request != null ? request : newAppendEntriesRequest(CallId.getAndIncrement(), true);
+    if (request == null) {
+      request = newAppendEntriesRequest(CallId.getAndIncrement(), true);
+    }
+    // Without a previous entry, Ratis lets the follower commit one entry more than was sent.
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
   }
 
   private void sendSnapshot(SnapshotInfo snapshot)
@@ -154,7 +166,9 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void rejectLeadership(long followerTerm) throws IOException {
-    onFollowerTerm(followerTerm);
+    // The inherited onFollowerTerm takes the division's lock, which a leader that steps down holds
+    // while it waits up to 5 s for this thread.
+    getLeaderState().onFollowerTerm(getFollower(), followerTerm);
     throw new IOException("the follower refused the request at term " + followerTerm);
   }
 

@@ -36,10 +36,12 @@ final class GroupStateMachine extends BaseStateMachine {
   private final BodyListener bodyListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicInteger outgoingTransferCount = new AtomicInteger();
+  private final SegmentDirectorySync segmentSync;
   private volatile @Nullable GroupState state;
   private volatile @Nullable Throwable failure;
 
-  GroupStateMachine(Path directory, BodyListener bodyListener) {
+  GroupStateMachine(Path directory, BodyListener bodyListener, SegmentDirectorySync segmentSync) {
+    this.segmentSync = segmentSync;
     databaseDirectory = directory.resolve("database");
     snapshots = new SnapshotStorage(directory);
     this.bodyListener = bodyListener;
@@ -83,11 +85,7 @@ final class GroupStateMachine extends BaseStateMachine {
     bodyListener.handleStateLoaded();
   }
 
-  /**
-   * Returns an empty message for an entry that was not applied, and never throws: if Ratis gets an
-   * exception while the server is closing, its updater thread never ends, and the replica never
-   * reopens.
-   */
+  /** Returns an empty message for an entry that was not applied. The replica then reopens. */
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     if (failure == null) {
@@ -119,7 +117,7 @@ final class GroupStateMachine extends BaseStateMachine {
     try {
       snapshots.writeSnapshot(getState().database(), applied);
     } catch (RuntimeException e) {
-      // Ratis treats any other exception like one from applyTransaction.
+      // Any other exception would close the division.
       throw new IOException("cannot write the snapshot at " + applied + ": " + e.getMessage(), e);
     }
     return applied.getIndex();
@@ -128,6 +126,17 @@ final class GroupStateMachine extends BaseStateMachine {
   @Override
   public SnapshotStorage getStateMachineStorage() {
     return snapshots;
+  }
+
+  /** Ratis calls this before each fsync of its log. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      segmentSync.syncNewSegment();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

@@ -1,11 +1,9 @@
 package dev.stagewrite.store.raft;
 
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,50 +13,36 @@ import org.slf4j.LoggerFactory;
  */
 final class LeadershipTransfer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
-  private static final int POLL_LIMIT = 20;
+  private static final int POLL_LIMIT = Replica.toPollCount(1000);
   private final ReplicaEnvironment environment;
   private final int groupIndex;
   private final List<Integer> otherMembers;
-  private final Set<Integer> membersWithSpace = new HashSet<>();
+  private final LeaderBalancer balancer;
   private final AtomicInteger fullPollCount = new AtomicInteger();
-  private @Nullable StatusPoller poller;
   private int slowPollCount;
 
-  LeadershipTransfer(ReplicaEnvironment environment, int groupIndex) {
+  LeadershipTransfer(ReplicaEnvironment environment, int groupIndex, LeaderBalancer balancer) {
+    this.balancer = balancer;
     this.environment = environment;
     this.groupIndex = groupIndex;
     otherMembers = environment.topology().getOtherMembers(groupIndex);
   }
 
-  /** Is called periodically by one thread. */
-  void checkDisk(RaftMember member) throws IOException {
+  /** Is called at every poll, with the statuses of the members that respond. */
+  void checkDisk(RaftMember member, Map<Integer, ReplicaStatus> peers) throws IOException {
     slowPollCount = Math.max(0, slowPollCount + (member.isSlowestLeader() ? 1 : -1));
     if (slowPollCount >= POLL_LIMIT) {
       slowPollCount = 0;
+      balancer.recordSlowDisk();
       transferLeadership(member, "slow");
     }
     if (otherMembers.isEmpty() || !member.isLeader() || environment.directory().hasSpace()) {
-      poller = null;
-      membersWithSpace.clear();
       fullPollCount.set(0);
       return;
     }
     fullPollCount.updateAndGet(count -> Math.min(POLL_LIMIT, count + 1));
-    poller = poller == null ? new StatusPoller(environment, groupIndex) : poller;
-    poller
-        .pollStatuses()
-        .forEach(
-            (node, status) -> {
-              if (status.hasSpace()) {
-                membersWithSpace.add(node);
-              } else {
-                membersWithSpace.remove(node);
-              }
-            });
-    membersWithSpace.removeAll(poller.getFailures().keySet());
     // Unless both followers have space, every majority includes a full disk.
-    if (membersWithSpace.containsAll(otherMembers)) {
-      membersWithSpace.clear();
+    if (peers.values().stream().filter(ReplicaStatus::hasSpace).count() == otherMembers.size()) {
       fullPollCount.set(0);
       transferLeadership(member, "full");
     }

@@ -14,9 +14,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis properties of a replica. */
 final class RaftConfiguration {
-  // Heartbeats are sent every half of the minimum. FailoverTrigger usually acts first.
-  private static final long MINIMUM_ELECTION_TIMEOUT_MILLIS = 700;
-  private static final long MAXIMUM_ELECTION_TIMEOUT_MILLIS = 1100;
+  // ElectionTrigger usually acts first. These also limit how long a voter's fsync may take.
+  static final long MINIMUM_ELECTION_TIMEOUT_MILLIS = 3000;
+  static final long MAXIMUM_ELECTION_TIMEOUT_MILLIS = 4000;
 
   private RaftConfiguration() {}
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -25,15 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -41,7 +35,6 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
@@ -49,14 +42,17 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
 
 /** One run of a replica, from opening its log until it is closed or its storage fails. */
 public final class RaftMember implements AutoCloseable {
-  private static final long ADMINISTRATION_TIMEOUT_MILLIS = 3000;
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 3000;
+  // Writes wait during a transfer.
+  private static final long TRANSFER_TIMEOUT_MILLIS = 700;
+  private static final long TRANSFER_LAG_LIMIT_ENTRIES = 64;
   private final int groupIndex;
   private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
@@ -65,9 +61,12 @@ public final class RaftMember implements AutoCloseable {
   private final GroupStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
-  // One request at a time: Ratis acknowledges a repeated entry without waiting for its fsync.
-  private final ExecutorService followerExecutor = Executors.newSingleThreadExecutor();
+  private final Path logDirectory;
+  private final SegmentDirectorySync segmentSync;
+  private final ElectionTimer timer = new ElectionTimer();
+  private final MessageReceiver receiver;
   private final ExecutorService leaderExecutor = Executors.newSingleThreadExecutor();
+  private volatile boolean leaderUnreachable;
 
   RaftMember(
       ReplicaEnvironment environment, int groupIndex, Path directory, BodyListener bodyListener)
@@ -77,20 +76,27 @@ public final class RaftMember implements AutoCloseable {
     dataDirectory = environment.directory();
     groupId = RaftGroupId.valueOf(new UUID(1, groupIndex));
     gate = new RecoveryGate(topology.getOtherMembers(groupIndex).size());
-    stateMachine = new GroupStateMachine(directory, bodyListener);
+    logDirectory = DurableFiles.createDirectory(directory.resolve("log"));
+    segmentSync =
+        new SegmentDirectorySync(
+            logDirectory
+                .resolve(groupId.getUuid().toString())
+                .resolve(RaftStorageDirectory.CURRENT_DIR_NAME));
+    stateMachine = new GroupStateMachine(directory, bodyListener, segmentSync);
     Parameters parameters = new Parameters();
     parameters.put(
         new RaftTransport.Type().name(),
-        new RaftTransport(environment, groupIndex, gate),
+        new RaftTransport(environment, groupIndex, gate, timer),
         RaftTransport.class);
     List<RaftPeer> peers =
         topology.getMembers(groupIndex).stream()
             .map(member -> RaftPeer.newBuilder().setId(RaftTransport.toPeerId(member)).build())
             .toList();
-    Path logDirectory = DurableFiles.createDirectory(directory.resolve("log"));
     if (peers.size() == 1) {
       TornLogTail.removePadding(logDirectory);
     }
+    // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
+    DurableFiles.syncTree(logDirectory);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftTransport.toPeerId(topology.nodeIndex()))
@@ -103,70 +109,29 @@ public final class RaftMember implements AutoCloseable {
                     logDirectory, environment.settings(), peers.size() == 1))
             .build();
     division = server.getDivision(groupId);
+    receiver = new MessageReceiver(division, stateMachine, gate, timer);
   }
 
   /** Loads the snapshot and the log, and throws unless together they hold every entry. */
   void startServer() throws IOException {
     server.start();
+    DurableFiles.syncPath(division.getRaftStorage().getStorageDir().getRoot().toPath());
+    DurableFiles.syncPath(logDirectory);
     long logStartIndex = division.getRaftLog().getStartIndex();
     long snapshotIndex = division.getRaftLog().getSnapshotIndex();
-    if (logStartIndex > snapshotIndex + 1) {
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+    if (lastEntry != null
+        && (logStartIndex > snapshotIndex + 1 || lastEntry.getIndex() < snapshotIndex)) {
       throw new IOException(
-          "the log starts at index "
-              + logStartIndex
-              + " but the snapshot ends at index "
-              + snapshotIndex);
+          "the log has the indexes %d to %d, but the snapshot ends at index %d"
+              .formatted(logStartIndex, lastEntry.getIndex(), snapshotIndex));
     }
   }
 
   /** Processes a Raft message from another member and returns the encoded reply. */
   public CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
     requireFenced();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return processMessage(operation, content).toByteArray();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        followerExecutor);
-  }
-
-  private MessageLite processMessage(Operation operation, byte[] content) throws IOException {
-    switch (operation) {
-      case APPEND_ENTRIES -> {
-        AppendEntriesReplyProto reply =
-            server.appendEntries(AppendEntriesRequestProto.parseFrom(content));
-        if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
-          throw new IOException("entry " + reply.getMatchIndex() + " is not durable");
-        }
-        return reply;
-      }
-      case REQUEST_VOTE -> {
-        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
-        if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) {
-          throw new IOException("the candidate may lack entries that this replica has lost");
-        }
-        return server.requestVote(request);
-      }
-      case INSTALL_SNAPSHOT -> {
-        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
-        if (request.getSnapshotChunk().getRequestIndex() == 0) {
-          stateMachine.getStateMachineStorage().deleteTransfers();
-        }
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (request.getSnapshotChunk().getDone()
-            && reply.getResult() == InstallSnapshotResult.SUCCESS) {
-          stateMachine.getStateMachineStorage().completeTransfer();
-        }
-        return reply;
-      }
-      case START_ELECTION -> {
-        return server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(content));
-      }
-      default -> throw new IllegalArgumentException(operation + " is not a Raft message");
-    }
+    return receiver.receiveMessage(operation, content);
   }
 
   /**
@@ -278,12 +243,21 @@ public final class RaftMember implements AutoCloseable {
   }
 
   private long getLeaderSilenceMillis() {
-    DivisionInfo info = division.getInfo();
-    if (!info.isFollower() || info.getLeaderId() == null) {
-      return 0;
+    if (isLeader()) {
+      timer.resetTimer();
     }
-    FollowerInfoProto follower = info.getRoleInfoProto().getFollowerInfo();
-    return follower.getOutstandingOp() > 0 ? 0 : follower.getLeaderInfo().getLastRpcElapsedTimeMs();
+    return Math.max(
+        timer.getElapsedMillis(), leaderUnreachable ? ElectionTrigger.ELECTION_TIMEOUT_MILLIS : 0);
+  }
+
+  /** An unreachable leader is reported as silent, even if its messages arrive. */
+  void setLeaderUnreachable(boolean unreachable) {
+    leaderUnreachable = unreachable;
+  }
+
+  /** Returns the node index of the leader that this replica is or follows. */
+  Optional<Integer> findLeader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftTransport::toNodeIndex);
   }
 
   GroupHealth getHealth() {
@@ -306,33 +280,26 @@ public final class RaftMember implements AutoCloseable {
   void adoptTerm(long term) throws IOException {
     server.requestVote(
         RequestVoteRequestProto.newBuilder()
-            .setServerRequest(createHeader(server.getId()))
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(server.getId().toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId)))
             .setCandidateTerm(term)
             .setCandidateLastEntry(TermIndex.valueOf(Long.MAX_VALUE, 0).toProto())
             .build());
+    timer.resetTimer();
   }
 
-  /** Starts an election without waiting for the election timeout. */
+  /** Starts an election without waiting for the election timeout of Ratis. */
   void startElection() throws IOException {
-    ReplicaStatus status = getStatus();
-    // Ratis takes this request only from the leader that the replica follows, if there is one.
-    RaftPeerId requestor =
-        Objects.requireNonNullElse(division.getInfo().getLeaderId(), server.getId());
-    server.startLeaderElection(
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(createHeader(requestor))
-            .setLeaderLastEntry(
-                TermIndex.valueOf(status.lastEntryTerm(), Math.max(0, status.lastEntryIndex()))
-                    .toProto())
-            .build());
-  }
-
-  private RaftRpcRequestProto createHeader(RaftPeerId requestor) {
-    return RaftRpcRequestProto.newBuilder()
-        .setRequestorId(requestor.toByteString())
-        .setReplyId(server.getId().toByteString())
-        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
-        .build();
+    timer.suspendTimer();
+    try {
+      RatisInternals.startElection(division);
+      timer.resetTimer();
+    } finally {
+      timer.resumeTimer();
+    }
   }
 
   /**
@@ -345,6 +312,21 @@ public final class RaftMember implements AutoCloseable {
         && Arrays.stream(matchIndexes).min().orElse(-1) > division.getRaftLog().getFlushIndex();
   }
 
+  /**
+   * Serves an encoded {@link LeadershipRequest}. Blocks until the transfer has ended, and throws if
+   * the sender lags so far that writes would stall.
+   */
+  public void serveLeadershipRequest(byte[] content) throws IOException {
+    LeadershipRequest request = Codec.decodeBytes(content, LeadershipRequest.class);
+    requireLeaderTerm();
+    long lagEntries = division.getRaftLog().getLastCommittedIndex() - request.lastEntryIndex();
+    if (lagEntries > TRANSFER_LAG_LIMIT_ENTRIES) {
+      throw Failures.createUnavailable(
+          "node " + request.nodeIndex() + " lacks " + lagEntries + " committed entries");
+    }
+    transferLeadership(request.nodeIndex());
+  }
+
   void transferLeadership(int nodeIndex) throws IOException {
     server.transferLeadership(
         new TransferLeadershipRequest(
@@ -353,7 +335,7 @@ public final class RaftMember implements AutoCloseable {
             groupId,
             CallId.getAndIncrement(),
             RaftTransport.toPeerId(nodeIndex),
-            ADMINISTRATION_TIMEOUT_MILLIS));
+            TRANSFER_TIMEOUT_MILLIS));
   }
 
   /**
@@ -369,7 +351,7 @@ public final class RaftMember implements AutoCloseable {
               server.getId(),
               groupId,
               CallId.getAndIncrement(),
-              ADMINISTRATION_TIMEOUT_MILLIS,
+              SNAPSHOT_TIMEOUT_MILLIS,
               1));
     }
   }
@@ -387,6 +369,10 @@ public final class RaftMember implements AutoCloseable {
     return division.getInfo().isLeader();
   }
 
+  boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
   RecoveryGate getGate() {
     return gate;
   }
@@ -397,10 +383,11 @@ public final class RaftMember implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    followerExecutor.shutdown();
+    receiver.close();
     leaderExecutor.shutdown();
-    division.close();
+    RatisInternals.closeDivision(division);
     server.close();
     stateMachine.close();
+    segmentSync.close();
   }
 }

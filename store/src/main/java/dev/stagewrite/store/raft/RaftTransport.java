@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongPredicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,6 +26,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -30,6 +35,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one replica's Raft messages through a {@link PeerClient}, subject to its {@link
@@ -49,11 +56,22 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private static final long CANCELLATION_POLL_MILLIS = 10;
+  // Below the timeout of Ratis, after which an isolated candidate would keep raising its term.
+  private static final long VOTE_TIMEOUT_MILLIS =
+      RaftConfiguration.MINIMUM_ELECTION_TIMEOUT_MILLIS - 200;
+  // For a pre-vote, which needs no fsync, and for an election that a member has rejected.
+  private static final long SHORT_VOTE_TIMEOUT_MILLIS = 300;
   private final ReplicaEnvironment environment;
   private final int groupIndex;
   private final RecoveryGate gate;
+  private final ElectionTimer timer;
+  private volatile @Nullable RaftServer server;
+  private volatile long rejectedTerm = -1;
 
-  RaftTransport(ReplicaEnvironment environment, int groupIndex, RecoveryGate gate) {
+  RaftTransport(
+      ReplicaEnvironment environment, int groupIndex, RecoveryGate gate, ElectionTimer timer) {
+    this.timer = timer;
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.gate = gate;
@@ -74,12 +92,31 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   private byte[] callPeer(RaftRpcRequestProto header, Operation operation, MessageLite request)
       throws IOException {
+    return callPeer(header, operation, request, elapsedMillis -> true);
+  }
+
+  /** Waits for the response while {@code shouldWait} accepts the elapsed milliseconds. */
+  private byte[] callPeer(
+      RaftRpcRequestProto header,
+      Operation operation,
+      MessageLite request,
+      LongPredicate shouldWait)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    CompletableFuture<byte[]> response =
+        sendRequest(
+            toNodeIndex(RaftPeerId.valueOf(header.getReplyId())), operation, request.toByteArray());
     try {
-      return sendRequest(
-              toNodeIndex(RaftPeerId.valueOf(header.getReplyId())),
-              operation,
-              request.toByteArray())
-          .get();
+      while (true) {
+        try {
+          return response.get(CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+          if (!shouldWait.test(elapsedMillis)) {
+            throw new IOException(operation + " had no response for " + elapsedMillis + " ms", e);
+          }
+        }
+      }
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     } catch (InterruptedException e) {
@@ -93,13 +130,48 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) {
       throw new IOException("a replica that has not caught up cannot be a candidate");
     }
+    if (request.getPreVote()) {
+      return callVoter(request);
+    }
+    timer.suspendTimer();
+    try {
+      RequestVoteReplyProto reply = callVoter(request);
+      if (!reply.getServerReply().getSuccess()) {
+        rejectedTerm = request.getCandidateTerm();
+      } else {
+        timer.resetTimer();
+      }
+      return reply;
+    } finally {
+      timer.resumeTimer();
+    }
+  }
+
+  /**
+   * Stops waiting when the candidacy ends: Ratis answers a better candidate or a new leader only
+   * after its own election has ended, and a paused voter would delay that until the timeout.
+   */
+  private RequestVoteReplyProto callVoter(RequestVoteRequestProto request) throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    DivisionInfo info =
+        Objects.requireNonNull(server)
+            .getDivision(ProtoUtils.toRaftGroupId(header.getRaftGroupId()))
+            .getInfo();
+    byte[] reply =
+        callPeer(
+            header,
+            Operation.REQUEST_VOTE,
+            request,
+            elapsedMillis -> info.isCandidate() && elapsedMillis < getTimeoutMillis(request));
     // Ratis would ignore the vote of a replica with an empty log, which that replica's gate has
     // made safe.
-    return RequestVoteReplyProto.parseFrom(
-            callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request))
-        .toBuilder()
-        .clearLastEntry()
-        .build();
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  private long getTimeoutMillis(RequestVoteRequestProto request) {
+    return request.getPreVote() || request.getCandidateTerm() == rejectedTerm
+        ? SHORT_VOTE_TIMEOUT_MILLIS
+        : VOTE_TIMEOUT_MILLIS;
   }
 
   @Override
@@ -130,7 +202,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   }
 
   @Override
-  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+  public RaftServerRpc newRaftServerRpc(RaftServer owner) {
+    server = owner;
     return this;
   }
 

@@ -2,7 +2,9 @@ package dev.stagewrite.store.raft;
 
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.disk.DurableFiles;
+import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.state.BodyListener;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +27,9 @@ public final class Replica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
-  private static final int POLLS_PER_REPORT = 200;
+  private static final long MAXIMUM_REOPEN_DELAY_MILLIS = 3_600_000;
+  private static final long REOPEN_FREE_BYTES = 4 << 20;
+  private static final int POLLS_PER_REPORT = toPollCount(10_000);
 
   private final ReplicaEnvironment environment;
   private final int groupIndex;
@@ -33,6 +37,7 @@ public final class Replica implements AutoCloseable {
   private final BodyListener bodyListener;
   private final Path directory;
   private final CountDownLatch closing = new CountDownLatch(1);
+  private final LeaderBalancer balancer;
   private final LeadershipTransfer leadershipTransfer;
   private final Thread thread;
   private volatile @Nullable RaftMember member;
@@ -44,8 +49,14 @@ public final class Replica implements AutoCloseable {
     this.bodyListener = bodyListener;
     otherMembers = environment.topology().getOtherMembers(groupIndex);
     directory = environment.directory().getGroupDirectory(groupIndex).resolve("replica");
-    leadershipTransfer = new LeadershipTransfer(environment, groupIndex);
+    balancer = new LeaderBalancer(environment.topology(), groupIndex);
+    leadershipTransfer = new LeadershipTransfer(environment, groupIndex, balancer);
     thread = new Thread(this::runUntilClosed, "replica-" + groupIndex);
+  }
+
+  /** Delays are counted in polls, so that a pause of this process does not count. */
+  static int toPollCount(long millis) {
+    return (int) (millis / POLL_INTERVAL_MILLIS);
   }
 
   public void startReplica() {
@@ -77,37 +88,71 @@ public final class Replica implements AutoCloseable {
   }
 
   private void runUntilClosed() {
+    int failedOpenCount = 0;
     boolean failedBefore = false;
     do {
-      boolean opened = false;
-      try (RaftMember current = new RaftMember(environment, groupIndex, directory, bodyListener)) {
-        current.startServer();
-        if (failedBefore) {
-          current.getState().database().verifyChecksums();
-        }
-        opened = true;
-        member = current;
-        try {
-          recoverMember(current);
-          superviseMember(current);
-        } finally {
-          member = null;
-        }
-      } catch (IOException | RuntimeException e) {
-        closedReason = String.valueOf(e.getMessage());
-        LOGGER.error("group={} the replica in {} failed: {}", groupIndex, directory, e.toString());
-        if (!opened && failedBefore) {
-          replaceCorruptReplica();
-        }
-        failedBefore = true;
+      boolean hadSpace = environment.directory().hasSpace();
+      boolean opened = runMember(failedBefore);
+      // A replica that fails to open on a full disk may be intact.
+      failedOpenCount =
+          !opened && hadSpace && environment.directory().hasSpace() ? failedOpenCount + 1 : 0;
+      failedBefore = true;
+    } while (waitUntilReopen(failedOpenCount));
+  }
+
+  /** Runs a member until it fails or this replica is closed. Returns whether the member opened. */
+  private boolean runMember(boolean verifiesChecksums) {
+    boolean opened = false;
+    try (RaftMember current = new RaftMember(environment, groupIndex, directory, bodyListener)) {
+      current.startServer();
+      if (verifiesChecksums) {
+        current.getState().database().verifyChecksums();
       }
-    } while (waitWhileOpen(REOPEN_DELAY_MILLIS));
+      opened = true;
+      member = current;
+      try {
+        StatusPoller poller = new StatusPoller(environment, groupIndex);
+        ElectionTrigger trigger = new ElectionTrigger(environment.topology(), groupIndex);
+        recoverMember(current, poller, trigger);
+        superviseMember(current, poller, trigger);
+      } finally {
+        member = null;
+      }
+    } catch (IOException | RuntimeException e) {
+      closedReason = String.valueOf(e.getMessage());
+      LOGGER.error("group={} the replica in {} failed: {}", groupIndex, directory, e.toString());
+    }
+    return opened;
+  }
+
+  /**
+   * Waits for free space and a delay, and replaces a replica that has failed to open twice. The
+   * delay grows, because Ratis leaks a thread and 8 MiB whenever it cannot open its log. Returns
+   * false once this replica is closed.
+   */
+  private boolean waitUntilReopen(int failedOpenCount) {
+    long delayMillis =
+        (long)
+            Math.min(
+                MAXIMUM_REOPEN_DELAY_MILLIS,
+                REOPEN_DELAY_MILLIS * Math.pow(2, failedOpenCount - 1));
+    for (;
+        delayMillis > 0 || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES);
+        delayMillis -= REOPEN_DELAY_MILLIS) {
+      if (failedOpenCount >= 2 && replaceCorruptReplica()) {
+        return waitWhileOpen(REOPEN_DELAY_MILLIS);
+      }
+      if (!waitWhileOpen(REOPEN_DELAY_MILLIS)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Passes the stages of the {@link RecoveryGate}, and returns when the group has a leader. */
-  private void recoverMember(RaftMember current) throws IOException {
+  private void recoverMember(RaftMember current, StatusPoller poller, ElectionTrigger trigger)
+      throws IOException {
     RecoveryGate gate = current.getGate();
-    StatusPoller poller = new StatusPoller(environment, groupIndex);
     boolean mayStartElection =
         !otherMembers.isEmpty()
             && environment.topology().getMembers(groupIndex).get(0)
@@ -115,7 +160,7 @@ public final class Replica implements AutoCloseable {
     int pollCount = 0;
     do {
       current.checkStorage();
-      Map<Integer, ReplicaStatus> statuses = poller.pollStatuses();
+      Map<Integer, ReplicaStatus> statuses = poller.pollStatuses(true);
       statuses.forEach(gate::recordStatus);
       OptionalLong fenceTerm = gate.findFenceTerm();
       ReplicaStatus own = current.getStatus();
@@ -140,6 +185,7 @@ public final class Replica implements AutoCloseable {
         mayStartElection = false;
         current.startElection();
       }
+      trigger.checkLeader(current, statuses);
       if (++pollCount % POLLS_PER_REPORT == 0) {
         LOGGER.warn(
             "group={} is recovering; unreachable members: {}", groupIndex, poller.getFailures());
@@ -147,22 +193,38 @@ public final class Replica implements AutoCloseable {
     } while (waitWhileOpen(POLL_INTERVAL_MILLIS));
   }
 
-  private void superviseMember(RaftMember current) throws IOException {
-    FailoverTrigger failover = new FailoverTrigger(environment, groupIndex);
-
+  private void superviseMember(RaftMember current, StatusPoller poller, ElectionTrigger trigger)
+      throws IOException {
     while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
       current.checkStorage();
-      failover.checkLeader(current);
+      ReplicaStatus own = current.getStatus();
+      Map<Integer, ReplicaStatus> statuses =
+          poller.pollStatuses(own.leaderSilenceMillis() >= ElectionTrigger.ELECTION_TIMEOUT_MILLIS);
+      trigger.checkLeader(current, statuses);
       current.compactLog(environment.settings().snapshotIntervalBytes());
-      leadershipTransfer.checkDisk(current);
+      if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {
+        current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
+      }
+      leadershipTransfer.checkDisk(current, statuses);
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The balancer repeats a request that fails.
+  private void requestLeadership(int leaderIndex, ReplicaStatus own) {
+    LOGGER.info("group={} requests leadership from node {}", groupIndex, leaderIndex);
+    environment.sendRequest(
+        leaderIndex,
+        Operation.REQUEST_LEADERSHIP,
+        groupIndex,
+        Codec.encodeBytes(
+            new LeadershipRequest(environment.topology().nodeIndex(), own.lastEntryIndex())));
   }
 
   /**
    * Sets the replica aside, so that it restarts empty, if its disk has space and every other member
-   * has a readable log.
+   * has a readable log. Returns whether it did.
    */
-  private void replaceCorruptReplica() {
+  private boolean replaceCorruptReplica() {
     try {
       environment.directory().requireSpace(0);
       StatusPoller poller = new StatusPoller(environment, groupIndex);
@@ -175,11 +237,13 @@ public final class Replica implements AutoCloseable {
             "group={} moved the unreadable replica to {} and copies the group from its peers",
             groupIndex,
             target);
+        return true;
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.error(
           "group={} cannot replace the unreadable replica yet: {}", groupIndex, e.getMessage());
     }
+    return false;
   }
 
   private boolean waitWhileOpen(long millis) {

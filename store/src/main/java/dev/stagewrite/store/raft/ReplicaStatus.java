@@ -3,12 +3,11 @@ package dev.stagewrite.store.raft;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * What a replica tells a peer that is recovering.
+ * What a replica tells the other members of its group.
  *
  * @param fenced whether the replica takes part in Raft; see {@link RecoveryGate}
  * @param leaderKnown whether it is or follows a leader
- * @param leaderSilenceMillis how long it has waited for a message of its leader; 0 unless it
- *     follows one
+ * @param leaderSilenceMillis how long it has had neither a leader nor an election in progress
  */
 record ReplicaStatus(
     long term,

@@ -26,6 +26,8 @@ final class SnapshotStorage implements StateMachineStorage {
   private final Path directory;
   private final Path transferDirectory;
   private volatile @Nullable SnapshotInfo latest;
+  private String transferId = "";
+  private int nextChunkIndex;
 
   SnapshotStorage(Path replicaDirectory) {
     directory = replicaDirectory.resolve("snapshots");
@@ -92,12 +94,30 @@ final class SnapshotStorage implements StateMachineStorage {
 
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
-    Path retained = getPath(requireNonNull(latest).getTermIndex());
+    long latestIndex = requireNonNull(latest).getIndex();
     for (Path path : DurableFiles.listDirectory(directory)) {
-      if (!path.equals(retained)) {
+      // A snapshot with a higher index has just been received.
+      Matcher name = NAME.matcher(path.getFileName().toString());
+      if (!name.matches() || Long.parseLong(name.group(2)) < latestIndex) {
         DurableFiles.deleteTree(path);
       }
     }
+  }
+
+  /**
+   * Starts a transfer at chunk 0, and throws for any other chunk that does not continue it. Ratis
+   * checks only the index, so a delayed chunk of another transfer could publish a partial snapshot.
+   */
+  void acceptChunk(String requestId, int chunkIndex) throws IOException {
+    if (chunkIndex == 0) {
+      transferId = requestId;
+      deleteTransfers();
+    } else if (!requestId.equals(transferId) || chunkIndex != nextChunkIndex) {
+      throw new IOException(
+          "received chunk %d of transfer '%s'; expected chunk %d of '%s'"
+              .formatted(chunkIndex, requestId, nextChunkIndex, transferId));
+    }
+    nextChunkIndex = chunkIndex + 1;
   }
 
   /** Makes a received snapshot durable; Ratis deletes the log without doing so. */
@@ -115,7 +135,7 @@ final class SnapshotStorage implements StateMachineStorage {
   }
 
   /** Deletes the remains of interrupted transfers. */
-  void deleteTransfers() throws IOException {
+  private void deleteTransfers() throws IOException {
     DurableFiles.deleteTree(transferDirectory);
     DurableFiles.createDirectory(transferDirectory);
   }

@@ -9,48 +9,61 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 
 /** Requests the status of a group's other members, with one request in progress for each. */
 final class StatusPoller {
+  private static final int POLLS_PER_REQUEST = Replica.toPollCount(250);
+  private static final int EXPIRY_POLLS = Replica.toPollCount(700);
+
+  private record Response(ReplicaStatus status, long pollIndex) {}
+
   private final ReplicaEnvironment environment;
   private final int groupIndex;
-  private final Map<Integer, CompletableFuture<ReplicaStatus>> requests = new TreeMap<>();
+  private final List<Integer> otherMembers;
+  private final Map<Integer, CompletableFuture<ReplicaStatus>> requests = new HashMap<>();
+  private final Map<Integer, Response> responses = new HashMap<>();
   private final Map<Integer, String> failures = new TreeMap<>();
+  private long pollIndex;
 
   StatusPoller(ReplicaEnvironment environment, int groupIndex) {
     this.environment = environment;
     this.groupIndex = groupIndex;
-    environment
-        .topology()
-        .getOtherMembers(groupIndex)
-        .forEach(member -> requests.put(member, requestStatus(member)));
+    otherMembers = environment.topology().getOtherMembers(groupIndex);
   }
 
   /**
-   * Returns the statuses that arrived since the last call, by node index, and requests them again.
-   * Does not block.
+   * Returns the latest status of each member that has responded recently, by node index. Does not
+   * block.
+   *
+   * @param urgent whether to send requests at this poll even if none is due
    */
-  Map<Integer, ReplicaStatus> pollStatuses() {
-    Map<Integer, ReplicaStatus> statuses = new HashMap<>();
-    requests.replaceAll(
-        (member, request) -> {
-          if (!request.isDone()) {
-            return request;
-          }
-          try {
-            statuses.put(member, request.join());
-            failures.remove(member);
-          } catch (CompletionException e) {
-            failures.put(member, Failures.convertFailure(e).getMessage());
-          }
-          return requestStatus(member);
-        });
-    return statuses;
+  Map<Integer, ReplicaStatus> pollStatuses(boolean urgent) {
+    for (int member : otherMembers) {
+      CompletableFuture<ReplicaStatus> request = requests.get(member);
+      if (request != null && request.isDone()) {
+        requests.remove(member, request);
+        try {
+          responses.put(member, new Response(request.join(), pollIndex));
+          failures.remove(member);
+        } catch (CompletionException e) {
+          responses.remove(member);
+          failures.put(member, Failures.convertFailure(e).getMessage());
+        }
+      }
+      if ((urgent || pollIndex % POLLS_PER_REQUEST == 0) && !requests.containsKey(member)) {
+        requests.put(member, requestStatus(member));
+      }
+    }
+    pollIndex++;
+    responses.values().removeIf(response -> pollIndex - response.pollIndex() > EXPIRY_POLLS);
+    return responses.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, response -> response.getValue().status()));
   }
 
   /** Waits for every member's status, and throws if one fails. */
   List<ReplicaStatus> readStatuses() {
-    return requests.values().stream().map(CompletableFuture::join).toList();
+    return otherMembers.stream().map(this::requestStatus).map(CompletableFuture::join).toList();
   }
 
   Map<Integer, String> getFailures() {

@@ -21,10 +21,7 @@ final class TornLogTail {
   /** Removes the padding of the open segment below {@code logDirectory}. */
   static void removePadding(Path logDirectory) throws IOException {
     try (Stream<Path> paths = Files.walk(logDirectory)) {
-      for (Path segment :
-          paths
-              .filter(path -> String.valueOf(path.getFileName()).startsWith("log_inprogress_"))
-              .toList()) {
+      for (Path segment : paths.filter(SegmentDirectorySync::isOpenSegment).toList()) {
         byte[] content = Files.readAllBytes(segment);
         int length = content.length;
         while (length > 0 && content[length - 1] == 0) {

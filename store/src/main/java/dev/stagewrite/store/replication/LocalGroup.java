@@ -101,6 +101,13 @@ final class LocalGroup implements AutoCloseable {
               Buffer.buffer(Long.BYTES).appendLong(replica.requireMember().requireFenced()));
       case GET_STATUS ->
           context.executeBlocking(replica.requireMember()::encodeStatus, false).map(Buffer::buffer);
+      case REQUEST_LEADERSHIP ->
+          context.executeBlocking(
+              () -> {
+                replica.requireMember().serveLeadershipRequest(content.getBytes());
+                return Buffer.buffer();
+              },
+              false);
       case READ_KEYS -> readKeys(Codec.decodeBuffer(content, ReadRequest.class));
       case WRITE_KEYS ->
           Future.fromCompletionStage(writeKeys(content.getBytes()), context).map(Buffer::buffer);
@@ -114,12 +121,14 @@ final class LocalGroup implements AutoCloseable {
   private CompletableFuture<byte[]> writeKeys(byte[] content) {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
+    // A committed entry that cannot be applied would stop every replica for ever.
+    WriteBatch batch = Codec.decodeBytes(content, WriteBatch.class);
+    batch.requireValid();
     try {
       environment.directory().requireSpace(0);
     } catch (StoreException e) {
       // Deletes may use the reserve.
-      if (Codec.decodeBytes(content, WriteBatch.class).mutations().stream()
-          .anyMatch(mutation -> mutation.entry() != null)) {
+      if (batch.mutations().stream().anyMatch(mutation -> mutation.entry() != null)) {
         throw replica.canTransferLeadership()
             ? Failures.createUnavailable(String.valueOf(e.getMessage()))
             : e;

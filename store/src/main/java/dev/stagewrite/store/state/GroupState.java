@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -117,14 +117,24 @@ public record GroupState(Database database) {
     if (keys.isEmpty()) {
       return List.of();
     }
-    List<byte[]> recordKeys =
-        keys.stream()
-            .flatMap(key -> Stream.of(encodeKey(ENTRY, key), encodeKey(INLINE_VALUE, key)))
-            .toList();
-    List<byte[]> records = database.runAction(open -> open.multiGetAsList(recordKeys));
-    return IntStream.range(0, keys.size())
-        .mapToObj(index -> new StoredValue(records.get(2 * index), records.get(2 * index + 1)))
-        .toList();
+    // Not multiGetAsList, which reports an I/O error as a missing key.
+    return database.runAction(
+        open -> {
+          Snapshot snapshot = open.getSnapshot();
+          try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
+            List<StoredValue> values = new ArrayList<>(keys.size());
+            for (String key : keys) {
+              byte[] entry = open.get(options, encodeKey(ENTRY, key));
+              values.add(
+                  new StoredValue(
+                      entry,
+                      entry == null ? null : open.get(options, encodeKey(INLINE_VALUE, key))));
+            }
+            return values;
+          } finally {
+            open.releaseSnapshot(snapshot);
+          }
+        });
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.stagewrite.store.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 
 /**
@@ -17,4 +19,11 @@ public record WriteBatch(
     long epoch,
     long sequence,
     long bodyWatermark,
-    List<Mutation> mutations) {}
+    List<Mutation> mutations) {
+  /** Throws unless every replica can apply this batch, which may have been decoded from a peer. */
+  public void requireValid() {
+    for (Mutation mutation : requireNonNull(mutations, "mutations is null")) {
+      requireNonNull(mutation, "a mutation is null").requireValid();
+    }
+  }
+}

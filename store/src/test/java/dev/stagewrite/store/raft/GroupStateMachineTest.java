@@ -24,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** After a storage failure, Ratis must get no exception that keeps it from closing. */
+/** After a storage failure, the state machine must serve nothing until it is reopened. */
 class GroupStateMachineTest implements BodyListener {
   private GroupStateMachine stateMachine;
 
@@ -32,7 +32,7 @@ class GroupStateMachineTest implements BodyListener {
   void openStateMachine(@TempDir Path directory) throws IOException {
     Database.loadLibrary(directory);
     Files.createDirectory(directory.resolve("snapshots"));
-    stateMachine = new GroupStateMachine(directory, this);
+    stateMachine = new GroupStateMachine(directory, this, new SegmentDirectorySync(directory));
     stateMachine.reinitialize();
     assertThat(applyEntry(1).getContent()).isNotEmpty();
   }

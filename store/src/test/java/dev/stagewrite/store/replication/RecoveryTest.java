@@ -165,7 +165,7 @@ class RecoveryTest {
   }
 
   @Test
-  void appliesEachConditionalWriteOnceAcrossElections() throws Exception {
+  void appliesEachConditionalWriteOnceAcrossElectionsAndRebalancing() throws Exception {
     AtomicBoolean running = new AtomicBoolean(true);
     AtomicInteger counter = new AtomicInteger();
     IntFunction<byte[]> encode = number -> Integer.toString(number).getBytes(UTF_8);
@@ -201,6 +201,7 @@ class RecoveryTest {
       cluster.healNetwork();
       cluster.startAll();
     }
+    cluster.waitUntilBalanced();
     running.set(false);
     writer.get();
     for (String key : keys) {
@@ -231,6 +232,48 @@ class RecoveryTest {
                                 .allMatch(group -> group.backlogEntryCount() == 0)));
     cluster.stopNodes(1);
     writeKeys(0, "without-node-1", 10);
+    assertAllValues(0);
+  }
+
+  @Test
+  void replacesLeaderThatAcceptsNoCalls() throws IOException {
+    cluster.waitUntilBalanced();
+    cluster.blockIncomingCalls(0);
+    writeKeys(1, "key", 10);
+    assertAllValues(2);
+  }
+
+  @Test
+  void electsLeaderOnceVotesCanBeSavedAgain() throws IOException {
+    cluster.waitUntilBalanced();
+    // Like a full disk, this keeps Ratis from writing the temporary file of a vote.
+    List<Path> voteFiles =
+        Stream.of(1, 2).map(node -> getLogDirectory(node, 0).resolve("raft-meta.tmp")).toList();
+    for (Path file : voteFiles) {
+      Files.createDirectories(file.resolve("child"));
+    }
+    cluster.isolateNode(0);
+    String key = cluster.createKeys("key").get(0);
+    assertFails(503, cluster.startCall(1, store -> store.getEntry(key)));
+    for (Path file : voteFiles) {
+      DurableFiles.deleteTree(file);
+    }
+    waitUntil("group 0 has a leader", () -> cluster.getHealth(1).ready());
+    writeKeys(1, "key", 10);
+    assertAllValues(2);
+  }
+
+  @Test
+  void acceptsEntriesAfterCrashBetweenReceivingSnapshotAndDeletingLog() throws IOException {
+    cluster.stopNodes(0);
+    TestCluster.copyTree(getLogDirectory(0, 1), root.resolve("backup"));
+    writeUntilCompacted(1);
+    cluster.startAll();
+    cluster.stopNodes(0);
+    TestCluster.copyTree(root.resolve("backup"), getLogDirectory(0, 1));
+    cluster.startAll();
+    cluster.stopNodes(2);
+    writeKeys(0, "after", 10);
     assertAllValues(0);
   }
 

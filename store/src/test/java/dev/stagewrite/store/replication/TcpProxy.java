@@ -1,80 +1,103 @@
 package dev.stagewrite.store.replication;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
- * Forwards a loopback port. While blocked it holds all bytes, like a partition or a paused process.
+ * Forwards a loopback port to another, and can hold all traffic as a partition or a paused peer
+ * does.
  */
-final class TcpProxy implements AutoCloseable {
+public final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener;
-  private final int targetPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-  private final ExecutorService executor = Executors.newCachedThreadPool();
-  private boolean blocked;
+  private volatile boolean isBlocked;
 
-  TcpProxy(int port, int targetPort) throws IOException {
-    this.targetPort = targetPort;
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** {@code port} is 0 for any free port. */
+  public TcpProxy(int port, int targetPort) throws IOException {
     listener = new ServerSocket(port, 512, InetAddress.getLoopbackAddress());
-    executor.submit(this::acceptConnections);
+    startThread(
+        () -> {
+          while (true) {
+            Socket client = listener.accept();
+            Socket target = new Socket();
+            sockets.addAll(List.of(client, target));
+            Runnable closeBoth = () -> closeSockets(List.of(client, target));
+            startThread(
+                () -> {
+                  target.connect(
+                      new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
+                  startThread(() -> copyBytes(target, client), closeBoth);
+                  copyBytes(client, target);
+                },
+                closeBoth);
+          }
+        },
+        () -> closeSockets(sockets));
   }
 
-  synchronized void setBlocked(boolean value) {
-    blocked = value;
-    notifyAll();
+  public int getPort() {
+    return listener.getLocalPort();
   }
 
-  private synchronized void waitWhileBlocked() throws InterruptedException {
-    while (blocked) {
-      wait();
-    }
+  /** Bytes that were held are delivered late, once the proxy is unblocked. */
+  public void setBlocked(boolean blocked) {
+    isBlocked = blocked;
   }
 
-  private Void acceptConnections() throws IOException {
-    while (true) {
-      Socket client = listener.accept();
-      executor.submit(() -> forwardConnection(client));
-    }
-  }
-
-  private Void forwardConnection(Socket client) throws IOException, InterruptedException {
-    try (client;
-        Socket server = new Socket()) {
-      sockets.addAll(List.of(client, server));
-      waitWhileBlocked();
-      server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
-      executor.submit(() -> copyBytes(server, client));
-      return copyBytes(client, server);
-    }
-  }
-
-  private Void copyBytes(Socket source, Socket target) throws IOException, InterruptedException {
-    try (source;
-        target) {
-      target.setTcpNoDelay(true);
-      byte[] buffer = new byte[65536];
-      for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-        waitWhileBlocked();
-        target.getOutputStream().write(buffer, 0, length);
+  private void copyBytes(Socket source, Socket destination)
+      throws IOException, InterruptedException {
+    destination.setTcpNoDelay(true);
+    byte[] buffer = new byte[64 << 10];
+    for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+      while (isBlocked && !listener.isClosed()) {
+        Thread.sleep(10);
       }
-      return null;
+      destination.getOutputStream().write(buffer, 0, count);
     }
+  }
+
+  private void closeSockets(Collection<Socket> closing) {
+    for (Socket socket : closing) {
+      sockets.remove(socket);
+      try {
+        socket.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static void startThread(Task task, Runnable cleanup) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | InterruptedException e) {
+                // A closed socket ends the task.
+              } finally {
+                cleanup.run();
+              }
+            },
+            "tcp-proxy");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   @Override
   public void close() throws IOException {
     listener.close();
-    executor.shutdownNow();
-    for (Socket socket : sockets) {
-      socket.close();
-    }
   }
 }

@@ -157,6 +157,19 @@ final class TestCluster implements AutoCloseable {
         .forEach(link -> link.proxy().setBlocked(true));
   }
 
+  /** Blocks the connections that other nodes open to {@code node}, but not its own. */
+  void blockIncomingCalls(int node) {
+    links.stream()
+        .filter(link -> link.target() == node)
+        .forEach(link -> link.proxy().setBlocked(true));
+  }
+
+  void waitUntilBalanced() {
+    waitUntil(
+        "each group has its preferred leader",
+        () -> IntStream.range(0, nodeCount).allMatch(node -> isLeader(node, node)));
+  }
+
   void healNetwork() {
     links.forEach(link -> link.proxy().setBlocked(false));
   }

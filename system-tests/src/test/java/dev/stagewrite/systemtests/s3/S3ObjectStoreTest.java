@@ -24,6 +24,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.core.testing.TestTable;
+import dev.stagewrite.store.replication.TcpProxy;
 import dev.stagewrite.systemtests.s3.InProcessStore.Port;
 import java.net.URI;
 import java.nio.ByteBuffer;

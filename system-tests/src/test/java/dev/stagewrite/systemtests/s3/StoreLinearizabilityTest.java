@@ -39,6 +39,8 @@ class StoreLinearizabilityTest {
     ISOLATE,
     ISOLATE_EACH,
     CUT_LINK,
+    BLOCK_INCOMING,
+    BLOCK_OUTGOING,
     ROLL_BACK,
     ROLL_BACK_BESIDE_LAGGING_PEER,
     WIPE_BESIDE_LAGGING_PEER,
@@ -106,6 +108,12 @@ class StoreLinearizabilityTest {
       }
       case CUT_LINK -> {
         cluster.blockLinks((first, second) -> first == node && second == next);
+        awaitWrites();
+      }
+      case BLOCK_INCOMING, BLOCK_OUTGOING -> {
+        cluster.blockCalls(
+            (source, target) -> (fault == Fault.BLOCK_INCOMING ? target : source) == node);
+        Thread.sleep(2500);
         awaitWrites();
       }
       case ROLL_BACK -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cli.local.JavaProcesses;
 import dev.stagewrite.cli.local.Ports;
+import dev.stagewrite.store.replication.TcpProxy;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -122,12 +123,13 @@ final class StoreProcesses implements AutoCloseable {
 
   /** Blocks the traffic between the pairs of nodes that {@code isBlocked} accepts, and no other. */
   void blockLinks(BiPredicate<Integer, Integer> isBlocked) {
-    links.forEach(
-        link ->
-            link.proxy()
-                .setBlocked(
-                    isBlocked.test(link.source(), link.target())
-                        || isBlocked.test(link.target(), link.source())));
+    blockCalls(
+        (source, target) -> isBlocked.test(source, target) || isBlocked.test(target, source));
+  }
+
+  /** Like {@link #blockLinks}, but only for the connections that the first node of a pair opens. */
+  void blockCalls(BiPredicate<Integer, Integer> isBlocked) {
+    links.forEach(link -> link.proxy().setBlocked(isBlocked.test(link.source(), link.target())));
   }
 
   void wipeDisk(int node) throws IOException, InterruptedException {

@@ -1,0 +1,126 @@
+package dev.stagewrite.store.raft;
+
+import dev.stagewrite.store.peer.Operation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Passes the Raft messages of other members to Ratis, one at a time, because Ratis acknowledges a
+ * repeated entry without waiting for its fsync.
+ */
+final class MessageReceiver implements AutoCloseable {
+  private final RaftServer.Division division;
+  private final RaftServer server;
+  private final GroupStateMachine stateMachine;
+  private final RecoveryGate gate;
+  private final ElectionTimer timer;
+  private final ExecutorService executor = Executors.newSingleThreadExecutor();
+
+  MessageReceiver(
+      RaftServer.Division division,
+      GroupStateMachine stateMachine,
+      RecoveryGate gate,
+      ElectionTimer timer) {
+    this.division = division;
+    this.stateMachine = stateMachine;
+    this.gate = gate;
+    this.timer = timer;
+    server = division.getRaftServer();
+  }
+
+  /** Returns the encoded reply. */
+  CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          timer.suspendTimer();
+          try {
+            return processMessage(operation, content).toByteArray();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          } finally {
+            timer.resumeTimer();
+          }
+        },
+        executor);
+  }
+
+  private MessageLite processMessage(Operation operation, byte[] content) throws IOException {
+    return switch (operation) {
+      case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(content));
+      case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(content));
+      case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(content));
+      case START_ELECTION ->
+          server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(content));
+      default -> throw new IllegalArgumentException(operation + " is not a Raft message");
+    };
+  }
+
+  private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      timer.resetTimer();
+    }
+    if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+      throw new IOException("entry " + reply.getMatchIndex() + " is not durable");
+    }
+    return reply;
+  }
+
+  private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!gate.isSufficient(TermIndex.valueOf(request.getCandidateLastEntry()))) {
+      throw new IOException("the candidate may lack entries that this replica has lost");
+    }
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      timer.resetTimer();
+    }
+    return reply;
+  }
+
+  private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    SnapshotStorage snapshots = stateMachine.getStateMachineStorage();
+    // Ratis refuses a chunk of an earlier term, so such a chunk must not affect the transfer.
+    if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      snapshots.acceptChunk(
+          request.getSnapshotChunk().getRequestId(), request.getSnapshotChunk().getRequestIndex());
+    }
+    try {
+      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+        if (request.getSnapshotChunk().getDone()) {
+          snapshots.completeTransfer();
+        }
+        timer.resetTimer();
+      }
+      return reply;
+    } catch (IOException | RuntimeException e) {
+      // Ratis would leave the state machine paused, and every later transfer would fail.
+      if (stateMachine.getLifeCycleState() == LifeCycle.State.PAUSED) {
+        stateMachine.reportFailure(e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}
