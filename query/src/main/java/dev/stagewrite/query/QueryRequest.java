@@ -1,5 +1,6 @@
 package dev.stagewrite.query;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Json;
@@ -80,114 +81,58 @@ public record QueryRequest(
 
   /** Returns a copy with another {@code mode}. */
   public QueryRequest withMode(WriteMode value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        value,
-        partitionBy,
-        batchSizeBytes,
-        timeZone,
-        splitInput,
-        targetFileSizeBytes,
-        checks);
+    return copyWith(options -> options.mode = value);
   }
 
   /** Returns a copy with another {@code partitionBy}. */
   public QueryRequest withPartitionBy(List<String> value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        value,
-        batchSizeBytes,
-        timeZone,
-        splitInput,
-        targetFileSizeBytes,
-        checks);
+    return copyWith(options -> options.partitionBy = value);
   }
 
   /** Returns a copy with another {@code batchSizeBytes}. */
   public QueryRequest withBatchSizeBytes(@Nullable Long value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        partitionBy,
-        value,
-        timeZone,
-        splitInput,
-        targetFileSizeBytes,
-        checks);
+    return copyWith(options -> options.batchSizeBytes = value);
   }
 
   /** Returns a copy with another {@code timeZone}. */
   public QueryRequest withTimeZone(String value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        partitionBy,
-        batchSizeBytes,
-        value,
-        splitInput,
-        targetFileSizeBytes,
-        checks);
+    return copyWith(options -> options.timeZone = value);
   }
 
   /** Returns a copy with another {@code splitInput}. */
   public QueryRequest withSplitInput(@Nullable String value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        partitionBy,
-        batchSizeBytes,
-        timeZone,
-        value,
-        targetFileSizeBytes,
-        checks);
+    return copyWith(options -> options.splitInput = value);
   }
 
   /** Returns a copy with another {@code targetFileSizeBytes}. */
   public QueryRequest withTargetFileSizeBytes(long value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        partitionBy,
-        batchSizeBytes,
-        timeZone,
-        splitInput,
-        value,
-        checks);
+    return copyWith(options -> options.targetFileSizeBytes = value);
   }
 
   /** Returns a copy with another {@code checks}. */
   public QueryRequest withChecks(List<String> value) {
-    return new QueryRequest(
-        jobId,
-        table,
-        sql,
-        inputs,
-        mode,
-        partitionBy,
-        batchSizeBytes,
-        timeZone,
-        splitInput,
-        targetFileSizeBytes,
-        value);
+    return copyWith(options -> options.checks = value);
+  }
+
+  private QueryRequest copyWith(Consumer<MutableOptions> change) {
+    MutableOptions options = new MutableOptions();
+    change.accept(options);
+    return options.toRequest();
+  }
+
+  /** A modifiable copy of this request's optional fields. */
+  private final class MutableOptions {
+    private WriteMode mode = mode();
+    private List<String> partitionBy = partitionBy();
+    private @Nullable Long batchSizeBytes = batchSizeBytes();
+    private String timeZone = timeZone();
+    private @Nullable String splitInput = splitInput();
+    private long targetFileSizeBytes = targetFileSizeBytes();
+    private List<String> checks = checks();
+
+    QueryRequest toRequest() {
+      return new QueryRequest(jobId, table, sql, inputs, mode, partitionBy, batchSizeBytes, timeZone, splitInput, targetFileSizeBytes, checks);
+    }
   }
 
   /** Returns the options that must be equal when the job id is used again. */
