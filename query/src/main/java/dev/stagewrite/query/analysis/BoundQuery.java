@@ -1,5 +1,7 @@
 package dev.stagewrite.query.analysis;
 
+import dev.stagewrite.query.input.FirstRankWindow;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -71,10 +73,10 @@ public final class BoundQuery {
     return !listStructure(plan).equals(listStructure(renamedPlan));
   }
 
-  /** Returns the node types and the column bindings of a plan, without any name. */
+  /** Returns the node types and the column indexes of a plan, without any name. */
   private static List<String> listStructure(JsonNode root) {
     return PlanJson.listObjects(root).stream()
-        .map(node -> PlanJson.getType(node) + node.path("binding"))
+        .map(node -> PlanJson.getType(node) + node.path("index"))
         .toList();
   }
 
@@ -91,6 +93,11 @@ public final class BoundQuery {
           "Call %s() without a schema name, so that it returns the job's time on every worker",
           name);
     }
+  }
+
+  /** Returns the window that keeps only the first rows of {@code splitInput}, if nothing else reads that input. */
+  public Optional<FirstRankWindow> findFirstRankWindow(String splitInput) {
+    return new FirstRankFinder(plan, splitInput, requireNonNull(scannedInputs.get(splitInput))).findWindow();
   }
 
   /** Returns the names of the inputs that the query scans. */

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.plan;
 
+import dev.stagewrite.query.input.FirstRankWindow;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.Json;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     reads no input that can be divided
  * @param smallInputs the inputs that every batch reads whole
  * @param columnsRead the columns that the query needs, by input name
+ * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without it
  */
 public record QueryPlan(
     String sql,
@@ -39,6 +41,7 @@ public record QueryPlan(
     List<PinnedInput> smallInputs,
     Map<String, Set<String>> columnsRead,
     @Nullable Exchange exchange,
+    @Nullable FirstRankWindow firstRankWindow,
     long targetFileSizeBytes,
     List<String> checks) {
   /** Returns the query plan of a job. */

@@ -145,6 +145,7 @@ public final class QueryPlanner {
             smallInputs,
             analysis.columnsRead(),
             division.exchange(),
+ splitName != null && analysis.queryClass() == QueryClass.KEY_LOCAL ? query.findFirstRankWindow(splitName).orElse(null) : null,
             request.targetFileSizeBytes(),
             request.checks());
     return new JobDefinition(
