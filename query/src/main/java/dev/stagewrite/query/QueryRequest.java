@@ -1,6 +1,5 @@
 package dev.stagewrite.query;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Json;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +131,18 @@ public record QueryRequest(
     private List<String> checks = checks();
 
     QueryRequest toRequest() {
-      return new QueryRequest(jobId, table, sql, inputs, mode, partitionBy, batchSizeBytes, timeZone, splitInput, targetFileSizeBytes, checks);
+      return new QueryRequest(
+          jobId,
+          table,
+          sql,
+          inputs,
+          mode,
+          partitionBy,
+          batchSizeBytes,
+          timeZone,
+          splitInput,
+          targetFileSizeBytes,
+          checks);
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.analysis;
 
-import dev.stagewrite.query.input.FirstRankWindow;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,8 +7,10 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.FirstRankWindow;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -95,9 +95,13 @@ public final class BoundQuery {
     }
   }
 
-  /** Returns the window that keeps only the first rows of {@code splitInput}, if nothing else reads that input. */
+  /**
+   * Returns the window that keeps only the first rows of {@code splitInput}, if nothing else reads
+   * that input.
+   */
   public Optional<FirstRankWindow> findFirstRankWindow(String splitInput) {
-    return new FirstRankFinder(plan, splitInput, requireNonNull(scannedInputs.get(splitInput))).findWindow();
+    return new FirstRankFinder(plan, splitInput, requireNonNull(scannedInputs.get(splitInput)))
+        .findWindow();
   }
 
   /** Returns the names of the inputs that the query scans. */

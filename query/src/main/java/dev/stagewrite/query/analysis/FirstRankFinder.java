@@ -13,7 +13,8 @@ import java.util.TreeSet;
  * then a filter for rank 1, with nothing but projections and filters between them.
  */
 final class FirstRankFinder {
-  private static final Set<String> RANK_TYPES = Set.of("WINDOW_ROW_NUMBER", "WINDOW_RANK", "WINDOW_RANK_DENSE");
+  private static final Set<String> RANK_TYPES =
+      Set.of("WINDOW_ROW_NUMBER", "WINDOW_RANK", "WINDOW_RANK_DENSE");
   private final List<JsonNode> nodes;
   private final String splitInput;
   private final List<Column> columns;
@@ -39,7 +40,9 @@ final class FirstRankFinder {
                     .path("expressions")
                     .valueStream()
                     .filter(FirstRankFinder::rejectsAboveOne)
-                    .flatMap(condition -> traceCopy(filter, condition.path("children").path(0)).stream()))
+                    .flatMap(
+                        condition ->
+                            traceCopy(filter, condition.path("children").path(0)).stream()))
         .flatMap(rank -> describeWindow(rank).stream())
         .findFirst();
   }
@@ -47,11 +50,15 @@ final class FirstRankFinder {
   /** Returns whether a condition is {@code x = 1}, {@code x <= 1} or {@code x < 2}. */
   private static boolean rejectsAboveOne(JsonNode condition) {
     JsonNode operand = condition.path("children").path(1);
-    JsonNode constant = PlanJson.getType(operand).equals("OPERATOR_CAST") ? operand.path("children").path(0) : operand;
+    JsonNode constant =
+        PlanJson.getType(operand).equals("OPERATOR_CAST")
+            ? operand.path("children").path(0)
+            : operand;
     return PlanJson.getType(constant).equals("VALUE_CONSTANT")
         && constant.at("/value/type/id").asText().matches("INTEGER|BIGINT")
         && switch (PlanJson.getType(condition)) {
-          case "COMPARE_EQUAL", "COMPARE_LESSTHANOREQUALTO" -> constant.at("/value/value").asLong() == 1;
+          case "COMPARE_EQUAL", "COMPARE_LESSTHANOREQUALTO" ->
+              constant.at("/value/value").asLong() == 1;
           case "COMPARE_LESSTHAN" -> constant.at("/value/value").asLong() == 2;
           default -> false;
         };
@@ -80,11 +87,20 @@ final class FirstRankFinder {
     JsonNode order = window.path("orders").path(0);
     return traceCopy(operator, order.path("expression"))
         .map(this::getColumnName)
-        .filter(name -> !keyColumns.contains(name) && PlanJson.getType(order).matches("ASCENDING|DESCENDING"))
-        .map(name -> new FirstRankWindow(List.copyOf(keyColumns), name, PlanJson.getType(order).equals("DESCENDING")));
+        .filter(
+            name ->
+                !keyColumns.contains(name)
+                    && PlanJson.getType(order).matches("ASCENDING|DESCENDING"))
+        .map(
+            name ->
+                new FirstRankWindow(
+                    List.copyOf(keyColumns), name, PlanJson.getType(order).equals("DESCENDING")));
   }
 
-  /** Returns whether {@code operator} is the split input's scan, below any deterministic projections and filters. */
+  /**
+   * Returns whether {@code operator} is the split input's scan, below any deterministic projections
+   * and filters.
+   */
   private boolean isDeterministicScan(JsonNode operator) {
     return isSplitScan(operator)
         || ((isProjection(operator) || isFilter(operator))
@@ -104,7 +120,10 @@ final class FirstRankFinder {
         : operator.path(isProjection(operator) ? "expressions" : "column_indexes").size();
   }
 
-  /** Follows an expression of {@code parent} through projections and filters, if it only copies a column. */
+  /**
+   * Follows an expression of {@code parent} through projections and filters, if it only copies a
+   * column.
+   */
   private Optional<OutputColumn> traceCopy(JsonNode parent, JsonNode expression) {
     if (!isReference(expression)) {
       return Optional.empty();
@@ -117,10 +136,12 @@ final class FirstRankFinder {
 
   /** Adds the input columns from which {@code expressions} of {@code parent} are computed. */
   private void addSourceColumns(JsonNode parent, JsonNode expressions, Set<String> names) {
-    for (JsonNode reference : PlanJson.listObjects(expressions).stream().filter(FirstRankFinder::isReference).toList()) {
+    for (JsonNode reference :
+        PlanJson.listObjects(expressions).stream().filter(FirstRankFinder::isReference).toList()) {
       OutputColumn column = resolveReference(parent, reference);
       if (isProjection(column.operator())) {
-        addSourceColumns(column.operator(), column.operator().path("expressions").path(column.index()), names);
+        addSourceColumns(
+            column.operator(), column.operator().path("expressions").path(column.index()), names);
       } else {
         names.add(getColumnName(column));
       }
@@ -129,14 +150,18 @@ final class FirstRankFinder {
 
   private OutputColumn resolveReference(JsonNode parent, JsonNode reference) {
     JsonNode child = getChild(parent);
-    return isFilter(child) ? resolveReference(child, reference) : new OutputColumn(child, reference.path("index").asInt());
+    return isFilter(child)
+        ? resolveReference(child, reference)
+        : new OutputColumn(child, reference.path("index").asInt());
   }
 
   private String getColumnName(OutputColumn scanned) {
     return columns.get(PlanJson.listColumnIndexes(scanned.operator()).get(scanned.index())).name();
   }
 
-  /** Returns the first child, or the definition of a CTE to which that child is the only reference. */
+  /**
+   * Returns the first child, or the definition of a CTE to which that child is the only reference.
+   */
   private JsonNode getChild(JsonNode operator) {
     JsonNode child = operator.path("children").path(0);
     if (!PlanJson.getType(child).equals("LOGICAL_CTE_REF")) {
@@ -144,14 +169,16 @@ final class FirstRankFinder {
     }
     int cteIndex = child.path("cte_index").asInt();
     List<JsonNode> definitions = findNodes("LOGICAL_MATERIALIZED_CTE", "table_index", cteIndex);
-    return definitions.size() == 1 && findNodes("LOGICAL_CTE_REF", "cte_index", cteIndex).size() == 1
+    return definitions.size() == 1
+            && findNodes("LOGICAL_CTE_REF", "cte_index", cteIndex).size() == 1
         ? getChild(definitions.get(0))
         : child;
   }
 
   private List<JsonNode> findNodes(String type, String fieldName, int value) {
     return nodes.stream()
-        .filter(node -> PlanJson.getType(node).equals(type) && node.path(fieldName).asInt() == value)
+        .filter(
+            node -> PlanJson.getType(node).equals(type) && node.path(fieldName).asInt() == value)
         .toList();
   }
 

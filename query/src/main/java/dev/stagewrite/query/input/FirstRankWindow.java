@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 public record FirstRankWindow(List<String> keyColumns, String orderColumn, boolean isDescending) {
   /** Returns the same window over columns with other names. */
   public FirstRankWindow renameColumns(UnaryOperator<String> renaming) {
-    return new FirstRankWindow(keyColumns.stream().map(renaming).toList(), renaming.apply(orderColumn), isDescending);
+    return new FirstRankWindow(
+        keyColumns.stream().map(renaming).toList(), renaming.apply(orderColumn), isDescending);
   }
 }

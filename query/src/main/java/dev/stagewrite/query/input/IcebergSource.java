@@ -18,8 +18,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
@@ -33,6 +35,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Evaluator;
@@ -81,6 +84,7 @@ public final class IcebergSource implements InputSource {
   private final Schema schema;
   private final List<Column> columns;
   private final FileIO fileIo;
+  private final BucketIndex bucketIndex = new BucketIndex();
   private final List<ManifestFile> manifests;
 
   /**
@@ -214,6 +218,11 @@ public final class IcebergSource implements InputSource {
   }
 
   @Override
+  public Optional<List<List<InputFile>>> groupByBucket(List<InputFile> files, String column) {
+    return bucketIndex.groupFiles(files, schema.asStruct().field(column).fieldId());
+  }
+
+  @Override
   public boolean isTable(Location table) {
     return table.equals(location) || table.relativize(location).isPresent();
   }
@@ -248,6 +257,7 @@ public final class IcebergSource implements InputSource {
       return files;
     }
     Map<Integer, String> identityColumns = findIdentityColumns(spec);
+    BiConsumer<Location, StructLike> bucketRecorder = bucketIndex.createRecorder(spec);
     Evaluator partitionEvaluator =
         new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter));
     InclusiveMetricsEvaluator metricsEvaluator = new InclusiveMetricsEvaluator(schema, filter);
@@ -280,9 +290,11 @@ public final class IcebergSource implements InputSource {
                     formatValue(
                         schema.asStruct().fieldType(column),
                         file.partition().get(index, Object.class))));
+        Location fileLocation = parseLocation(file.location());
+        bucketRecorder.accept(fileLocation, file.partition());
         files.add(
             new InputFile(
-                parseLocation(file.location()),
+                fileLocation,
                 file.fileSizeInBytes(),
                 null,
                 values,

@@ -3,6 +3,7 @@ package dev.stagewrite.query.input;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
+import java.util.Optional;
 
 /** An input whose snapshot or file list is fixed and whose schema is known, before pruning. */
 public interface InputSource {
@@ -25,4 +26,12 @@ public interface InputSource {
 
   /** Returns the input without the files in which no row can satisfy all of {@code filters}. */
   PinnedInput pinInput(List<InputFilter> filters);
+
+  /**
+   * Groups files that {@link #pinInput} returned by their hash bucket of {@code column}, so that
+   * each of its values occurs in one group only. Empty unless all files are partitioned that way.
+   */
+  default Optional<List<List<InputFile>>> groupByBucket(List<InputFile> files, String column) {
+    return Optional.empty();
+  }
 }

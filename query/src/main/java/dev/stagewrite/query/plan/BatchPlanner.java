@@ -9,6 +9,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.ArrayList;
@@ -59,8 +60,8 @@ final class BatchPlanner {
             : BatchSizer.chooseBatchSize(input.files(), slotCount);
   }
 
-  /** Divides the input; {@code partitionColumns} are those that have one value in each file. */
-  Division divideInput(Analysis analysis, Collection<String> partitionColumns) {
+  /** Divides the input, which {@code source} has pinned. */
+  Division divideInput(Analysis analysis, InputSource source) {
     List<String> keyColumns = analysis.keyColumns();
     List<BatchInput> batches =
         analysis.queryClass() == QueryClass.GLOBAL
@@ -75,10 +76,10 @@ final class BatchPlanner {
     }
     long maximumBytes =
         MAXIMUM_SKEW * Math.max(batchSizeBytes, input.sumSizeBytes() / batches.size());
-    return divideByPartition(
-            keyColumns,
-            partitionColumns,
-            Math.max(maximumBytes, MAXIMUM_SKEW * BatchSizer.LARGE_BATCH_BYTES))
+    long maximumPartitionBytes =
+        Math.max(maximumBytes, MAXIMUM_SKEW * BatchSizer.LARGE_BATCH_BYTES);
+    return divideByPartition(keyColumns, source.getPartitionColumns(), maximumPartitionBytes)
+        .or(() -> divideByBucket(keyColumns, source, maximumPartitionBytes))
         .or(
             () ->
                 input.columns().stream()
@@ -146,11 +147,26 @@ final class BatchPlanner {
                     toBatches(InputSplitter.groupByPartition(input.files(), column.name())),
                     null))
         // An exchange can divide a large partition only if the key has more columns.
-        .filter(
-            division ->
-                keyColumns.size() == 1
-                    || division.batches().stream()
-                        .allMatch(batch -> batch.sumSizeBytes() <= maximumBytes))
+        .filter(division -> keyColumns.size() == 1 || division.fitsBatchSize(maximumBytes))
+        .max(Comparator.comparingInt(division -> division.batches().size()));
+  }
+
+  private Optional<Division> divideByBucket(
+      List<String> keyColumns, InputSource source, long maximumBytes) {
+    return keyColumns.stream()
+        .flatMap(
+            column ->
+                source
+                    .groupByBucket(input.files(), column)
+                    .map(
+                        groups ->
+                            new Division(
+                                "one batch for each input bucket",
+                                List.of(column),
+                                toBatches(groups),
+                                null))
+                    .stream())
+        .filter(division -> division.fitsBatchSize(maximumBytes))
         .max(Comparator.comparingInt(division -> division.batches().size()));
   }
 

@@ -16,4 +16,8 @@ record Division(
   int countMapBatches() {
     return exchange == null ? 0 : batches.size() - exchange.bucketCount();
   }
+
+  boolean fitsBatchSize(long maximumBytes) {
+    return batches.stream().allMatch(batch -> batch.sumSizeBytes() <= maximumBytes);
+  }
 }

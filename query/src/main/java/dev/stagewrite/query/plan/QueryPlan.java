@@ -1,6 +1,5 @@
 package dev.stagewrite.query.plan;
 
-import dev.stagewrite.query.input.FirstRankWindow;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.Json;
@@ -8,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.exchange.Exchange;
+import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     reads no input that can be divided
  * @param smallInputs the inputs that every batch reads whole
  * @param columnsRead the columns that the query needs, by input name
- * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without it
+ * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without
+ *     it
  */
 public record QueryPlan(
     String sql,

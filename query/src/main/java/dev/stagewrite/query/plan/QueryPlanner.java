@@ -131,8 +131,7 @@ public final class QueryPlanner {
         splitInput == null
             ? new Division("one batch", List.of(), List.of(BatchInput.of(List.of())), null)
             : new BatchPlanner(environment, engine, splitInput, request.batchSizeBytes(), slotCount)
-                .divideInput(
-                    analysis, requireNonNull(sources.get(splitInput.name())).getPartitionColumns());
+                .divideInput(analysis, requireNonNull(sources.get(splitInput.name())));
     QueryPlan plan =
         new QueryPlan(
             statement.sql(),
@@ -145,7 +144,9 @@ public final class QueryPlanner {
             smallInputs,
             analysis.columnsRead(),
             division.exchange(),
- splitName != null && analysis.queryClass() == QueryClass.KEY_LOCAL ? query.findFirstRankWindow(splitName).orElse(null) : null,
+            splitName != null && analysis.queryClass() == QueryClass.KEY_LOCAL
+                ? query.findFirstRankWindow(splitName).orElse(null)
+                : null,
             request.targetFileSizeBytes(),
             request.checks());
     return new JobDefinition(
