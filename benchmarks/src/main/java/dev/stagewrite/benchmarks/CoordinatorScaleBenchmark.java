@@ -1,5 +1,9 @@
 package dev.stagewrite.benchmarks;
 
+import dev.stagewrite.core.Parallelism;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
+import dev.stagewrite.benchmarks.cluster.SimulatedWorker;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.benchmarks.protocol.SimulatedStore;
@@ -38,8 +42,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Runs a real coordinator with simulated workers that finish each batch at once, on a simulated
- * store, and measures its rate and its heap.
+ * Runs a real coordinator with simulated workers on a simulated
+ * store, and measures its rate, its commit latency and its heap.
  */
 @Command(
     name = "coordinator-scale",
@@ -48,13 +52,10 @@ import picocli.CommandLine.Option;
     footer = "%nExample: JAVA_TOOL_OPTIONS=-Xmx1g bin/benchmark coordinator-scale")
 public final class CoordinatorScaleBenchmark implements Callable<Integer> {
   /**
-   * Only these final batches and the commit have S3's latency, and arrive at a limited rate; the
-   * others run as fast as they can.
+   * Only these final batches and the commit have S3's latency and a limited request rate; the others
+   * run as fast as they can.
    */
-  private static final int FINAL_BATCH_COUNT = 40_000;
-
-  /** With four threads this gives 4,000 batches/s, six times the rate of 6,000 real slots. */
-  private static final Duration FINAL_BATCH_TIME = Duration.ofMillis(1);
+  private static final int FINAL_BATCH_COUNT = 100_000;
 
   private static final int WORKER_THREAD_COUNT = 4;
 
@@ -63,6 +64,9 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
 
   @Option(names = "--workers", description = "Workers with one slot each.")
   private int workerCount = 6000;
+
+  @Option(names = "--store-rate", description = "Requests per second that the store serves; a batch needs four.")
+  private int storeRequestRate = 24_000;
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -95,23 +99,23 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
       while (!coordinator.isActive()) {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
       }
-      List<Executor> threads =
-          Stream.generate(() -> ThreadPools.createBoundedExecutor("worker", 1))
+      List<ScheduledExecutorService> threads =
+          Stream.generate(() -> Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("worker")))
               .limit(WORKER_THREAD_COUNT)
               .toList();
       for (int index = 0; index < workerCount; index++) {
-        connectWorker(coordinator, job, threads.get(index % WORKER_THREAD_COUNT));
+        new SimulatedWorker(job, store, threads.get(index % WORKER_THREAD_COUNT)).connectCoordinator(coordinator);
       }
       long startNanos = System.nanoTime();
       AtomicLong peakHeapBytes = new AtomicLong();
       JobProgress result =
           coordinator.runJob(
-              JobSubmission.of(request),
+              new JobSubmission(request, 0.04, 0),
               progress -> {
-                store.setLatency(
-                    progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT
-                        ? SimulatedStore.LATENCY
-                        : Duration.ZERO);
+if (progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT) {
+store.setLatency(SimulatedStore.LATENCY);
+store.setServiceTime(Duration.ofSeconds(1).dividedBy(storeRequestRate));
+}
                 peakHeapBytes.accumulateAndGet(measureHeapAfterCollection(), Math::max);
               });
       double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -141,53 +145,5 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
                 (pool.isUsageThresholdSupported() ? pool.getUsage() : pool.getCollectionUsage())
                     .getUsed())
         .sum();
-  }
-
-  private static Fragment finishBatch(Job job, int batchIndex) {
-    if (batchIndex >= job.getPlan().batchCount() - FINAL_BATCH_COUNT) {
-      Sleeper.SYSTEM.sleep(FINAL_BATCH_TIME);
-    }
-    return SyntheticJob.createFragment(job, batchIndex);
-  }
-
-  /** Connects a worker that answers each message with the records of its assignments. */
-  private static void connectWorker(Coordinator coordinator, Job job, Executor thread) {
-    CompletableFuture<MessageEndpoint.Receiver<WorkerMessage>> connection =
-        new CompletableFuture<>();
-    AtomicBoolean isRegistered = new AtomicBoolean();
-    connection.complete(
-        coordinator.acceptConnection(
-            message ->
-                thread.execute(
-                    () ->
-                        connection
-                            .join()
-                            .receiveMessage(
-                                new WorkerMessage(
-                                    message.epoch(),
-                                    isRegistered.getAndSet(true)
-                                        ? null
-                                        : new WorkerMessage.Registration(
-                                            "worker", 1, List.of(), List.of()),
-                                    List.of(),
-                                    message.assignments().stream()
-                                        .map(
-                                            assignment ->
-                                                new WorkerMessage.Computed(
-                                                    assignment.id(),
-                                                    160_000_000,
-                                                    TimeUnit.SECONDS.toNanos(1),
-                                                    0))
-                                        .toList(),
-                                    message.assignments().stream()
-                                        .map(
-                                            assignment ->
-                                                new WorkerMessage.Report(
-                                                    assignment.id(),
-                                                    finishBatch(job, assignment.batchIndex()),
-                                                    null,
-                                                    false))
-                                        .toList(),
-                                    false)))));
   }
 }

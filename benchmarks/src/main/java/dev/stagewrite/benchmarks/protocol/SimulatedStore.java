@@ -35,7 +35,9 @@ public final class SimulatedStore implements ObjectStore {
   private final NavigableMap<String, Entry> entries = new ConcurrentSkipListMap<>();
   private final AtomicLong requestCount = new AtomicLong();
   private final boolean hasImpliedDataFiles;
+  private final AtomicLong queueEndNanos = new AtomicLong(System.nanoTime());
   private volatile Duration latency = LATENCY;
+  private volatile Duration serviceTime = Duration.ZERO;
 
   /** With {@code hasImpliedDataFiles}, HEAD finds any data file without its being stored. */
   public SimulatedStore(boolean hasImpliedDataFiles) {
@@ -44,6 +46,22 @@ public final class SimulatedStore implements ObjectStore {
 
   public void setLatency(Duration newLatency) {
     latency = newLatency;
+  }
+
+  /** Limits the request rate: all requests pass one queue, and take this long each at its head. */
+  public void setServiceTime(Duration newServiceTime) {
+    serviceTime = newServiceTime;
+  }
+
+  /** Enqueues a request, and returns the time until its response. */
+  public Duration enqueueRequest() {
+    if (serviceTime.isZero()) {
+      return latency;
+    }
+    long nowNanos = System.nanoTime();
+    long endNanos =
+        queueEndNanos.updateAndGet(previous -> Math.max(previous, nowNanos) + serviceTime.toNanos());
+    return latency.plusNanos(endNanos - nowNanos);
   }
 
   public long getRequestCount() {
@@ -148,7 +166,7 @@ public final class SimulatedStore implements ObjectStore {
 
   /** Returns the number of the request. */
   private long awaitLatency() {
-    Sleeper.SYSTEM.sleep(latency);
+    Sleeper.SYSTEM.sleep(enqueueRequest());
     return requestCount.incrementAndGet();
   }
 }

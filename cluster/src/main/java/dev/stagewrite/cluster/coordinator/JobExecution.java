@@ -151,13 +151,7 @@ final class JobExecution implements JobListener {
         () -> {
           try {
             if (entry.shouldCommit()) {
-              Consumer<CommitResult> announceResult =
-                  result ->
-                      endListener.accept(
-                          getProgress().withResult(result, (System.nanoTime() - startNanos) / 1e6));
-              announceResult.accept(
-                  OutageRetries.callThroughOutage(
-                      entry.key(), () -> isStopped, () -> commitJob(announceResult)));
+commitJob(startNanos);
             } else {
               StagedResultChecker.checkStagedResult(job, committer);
               endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
@@ -168,9 +162,27 @@ final class JobExecution implements JobListener {
         });
   }
 
-  private CommitResult commitJob(Consumer<CommitResult> visibilityListener) {
-    StagedResultChecker.checkStagedResult(job, committer);
-    return committer.commitJob(job.getPlan().baseVersion(), visibilityListener);
+  private void commitJob(long reportedAtNanos) {
+    long startNanos = System.nanoTime();
+    OutageRetries.callThroughOutage(
+        entry.key(),
+        () -> isStopped,
+        () -> {
+          StagedResultChecker.checkStagedResult(job, committer);
+          return committer.commitJob(
+              job.getPlan().baseVersion(), result -> announceResult(result, reportedAtNanos, startNanos));
+        });
+  }
+
+  private void announceResult(CommitResult result, long reportedAtNanos, long startNanos) {
+    double latencyMillis = (System.nanoTime() - reportedAtNanos) / 1e6;
+    endListener.accept(getProgress().withResult(result, latencyMillis));
+    LOGGER.info(
+        "job={} commitMillis={} queueMillis={} {}",
+        job.getId(),
+        Math.round(latencyMillis),
+        (startNanos - reportedAtNanos) / 1_000_000,
+        committer.getCommitPhases());
   }
 
   /**

@@ -61,6 +61,7 @@ public final class Committer {
   private final IntFunction<@Nullable String> generationOfIndex;
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
+  private volatile String commitPhases = "";
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -228,6 +229,7 @@ public final class Committer {
    */
   public CommitResult commitJob(long baseVersion, Consumer<CommitResult> onVisible) {
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
+      PhaseTimer timer = new PhaseTimer();
       JobStateMachine.Observation observation =
           prepared != null
               ? prepared.openState()
@@ -249,13 +251,13 @@ public final class Committer {
         List<RangeRecord> ranges = recoverAllRanges();
         candidate =
             prepared != null
-                ? writeCandidate(ranges, prepared, baseVersion)
+                ? writeCandidate(ranges, prepared, baseVersion, timer)
                 : table.callWithHead(
                     head ->
                         writeCandidate(
                             ranges,
                             CommitBase.read(job, observation, head.orElse(null)),
-                            baseVersion));
+baseVersion, timer));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
         // its commit looks like a
@@ -271,13 +273,20 @@ public final class Committer {
               () ->
                   stateMachine
                       .writeState(observation, observation.state().toCommitting(candidate.update()))
-                      .filter(written -> table.applyUpdate(candidate.update())));
+                      .filter(written -> {timer.endPhase("intent"); return table.applyUpdate(candidate.update());}));
       if (intentState.isPresent()) {
+timer.endPhase("pointer");
+commitPhases = timer.formatFields();
         onVisible.accept(candidate.result());
         recordResult(intentState.get(), candidate.result());
         return candidate.result();
       }
     }
+  }
+
+  /** Returns the durations of this committer's commit as log fields; empty if it made none. */
+  public String getCommitPhases() {
+    return commitPhases;
   }
 
   /** Returns the result of an ended job, or throws {@link ErrorCode#JOB_ABORTED}. */
@@ -354,10 +363,15 @@ public final class Committer {
 
   /** Returns once the store has acknowledged every file that the candidate references. */
   private VersionBuilder.Candidate writeCandidate(
-      List<RangeRecord> ranges, CommitBase base, long baseVersion) {
+      List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
+timer.endPhase("read");
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, baseVersion);
-    StagingReader.getWideParallelism(job).forEach(listRequests(candidate), Runnable::run);
+    List<Runnable> requests = listRequests(candidate);
+    timer.endPhase("build");
+    StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
+    timer.addField("requestCount", requests.size());
+    timer.endPhase("write");
     return candidate;
   }
 
