@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -44,7 +45,10 @@ final class JobManager implements JobService {
 
   private static final int RUNNING_JOB_LIMIT = 256;
   private static final int RETAINED_JOB_COUNT = 100;
-  private static final int COLLECTOR_THREAD_COUNT = 256;
+
+  /** The attempts that are running when dispatch pauses still report their records. */
+  private static final int COLLECTOR_THREAD_COUNT = 2 * JobSchedule.COLLECTION_LIMIT;
+
   private static final int PLANNER_THREAD_COUNT = 32;
   private final TermContext context;
   private final BooleanSupplier saveRegistry;

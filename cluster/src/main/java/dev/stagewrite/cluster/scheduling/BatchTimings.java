@@ -12,6 +12,12 @@ final class BatchTimings {
   private static final int MAXIMUM_DEPTH = 32;
   private static final double PREFETCH_BYTES_PER_SLOT = 256e6;
 
+  /**
+   * Bounds the depth times the cluster's slots. On a saturated store, more prefetch only raises the
+   * latency, which would raise the depth again.
+   */
+  private static final int PREFETCH_BATCHES_PER_CLUSTER = 1024;
+
   /** The input size that takes about as long as a batch's requests and statements. */
   private static final double FIXED_COST_BYTES = 2e6;
 
@@ -51,10 +57,11 @@ final class BatchTimings {
    * Returns how many batches a slot must hold so that computing covers the round trip and the fetch
    * of the next ones.
    */
-  int getDepth() {
+  int getDepth(int slotCount) {
     double neededDepth =
         1 + Math.ceil(2 * latencyNanosPerByte.getMedian() / computeNanosPerByte.getMedian());
-    double limit = Math.min(MAXIMUM_DEPTH, PREFETCH_BYTES_PER_SLOT / costBytes.getMedian());
+    double countLimit = Math.min(MAXIMUM_DEPTH, (double) PREFETCH_BATCHES_PER_CLUSTER / slotCount);
+    double limit = Math.min(countLimit, PREFETCH_BYTES_PER_SLOT / costBytes.getMedian());
     return Math.max(MINIMUM_DEPTH, (int) Math.min(neededDepth, limit));
   }
 

@@ -34,6 +34,7 @@ final class Dispatcher {
   private final Set<WorkerSession> workersWithDirectives = new LinkedHashSet<>();
   private final long epoch;
   private final EventCounters counters;
+  private int slotCount;
 
   /**
    * Random, so that it cannot collide with the ids that a worker holds from another coordinator.
@@ -43,6 +44,16 @@ final class Dispatcher {
   Dispatcher(long epoch, EventCounters counters) {
     this.epoch = epoch;
     this.counters = counters;
+  }
+
+  void addWorker(WorkerSession worker) {
+    workers.add(worker);
+    slotCount += worker.slotCount;
+  }
+
+  void removeWorker(WorkerSession worker) {
+    workers.remove(worker);
+    slotCount -= worker.slotCount;
   }
 
   /** Fills the slots and the prefetch capacity of one worker. */
@@ -68,9 +79,8 @@ final class Dispatcher {
     if (!idleWorkers.isEmpty()) {
       moveWaitingBatches(idleWorkers, nowNanos);
     }
-    int slotCount = workers.stream().mapToInt(worker -> worker.slotCount).sum();
     for (JobSchedule job : jobs) {
-      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount && !job.isCommitterBehind()) {
+      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount && !job.isCommitterBehind() && job.pollStragglerScan()) {
         speculateOnStragglers(job, SPECULATION_FRACTION * slotCount, nowNanos);
       }
     }
@@ -198,7 +208,7 @@ final class Dispatcher {
             work.delayMillis(),
             job.inputs.findInput(work.batchIndex()));
     Delivery delivery =
-        new Delivery(assignment, worker, job.getTimings(work.batchIndex()).getDepth(), nowNanos);
+        new Delivery(assignment, worker, job.getTimings(work.batchIndex()).getDepth(slotCount), nowNanos);
     delivery.job = job;
     job.load += delivery.load;
     job.addAttempt(delivery);

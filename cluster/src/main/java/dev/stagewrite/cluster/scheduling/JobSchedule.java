@@ -25,10 +25,14 @@ public final class JobSchedule {
   /** How far beyond the last batch known to be staged a resumed job looks for records. */
   private static final int LOOKUP_MARGIN = 4096;
 
-  /** Dispatch pauses while this many records wait for the committer. */
-  private static final int COLLECTION_LIMIT = 8192;
+  /**
+   * Dispatch pauses while the committer is checking this many records, so that a saturated store
+   * slows the workers and leaves no backlog for the commit.
+   */
+  public static final int COLLECTION_LIMIT = 512;
 
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
+  private static final int SCANNED_BATCHES_PER_TICK = 512;
   private static final int REPORTED_STRAGGLER_LIMIT = 20;
   private static final long PROCESS_START_NANOS = TimeUnit.SECONDS.toNanos(30);
   final PlanKey plan;
@@ -40,6 +44,10 @@ public final class JobSchedule {
   long load;
 
   int collectingCount;
+
+  /** The ticks until the next search for stragglers. */
+  private int stragglerScanDelay;
+
   private final InjectedFaults faults;
   private final int intermediateBatchCount;
   private final BatchTimings intermediateTimings = new BatchTimings();
@@ -203,6 +211,15 @@ public final class JobSchedule {
   void markMissing(int index) {
     missingIndexes.set(index);
     retryQueue.add(index);
+  }
+
+  /** Counts a tick. With many running batches, only some ticks search them for stragglers. */
+  boolean pollStragglerScan() {
+    if (stragglerScanDelay-- > 0) {
+      return false;
+    }
+    stragglerScanDelay = deliveriesByIndex.size() / SCANNED_BATCHES_PER_TICK;
+    return true;
   }
 
   /**

@@ -193,7 +193,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     for (Assignment assignment : registration.pending()) {
       worker.addPending(new Delivery(assignment, worker, 2, nowNanos), nowNanos);
     }
-    dispatcher.workers.add(worker);
+    dispatcher.addWorker(worker);
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
     return worker;
@@ -225,7 +225,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     long nowNanos = nanoClock.getAsLong();
     List.copyOf(worker.deliveries.values())
         .forEach(delivery -> dispatcher.removeDelivery(delivery, nowNanos));
-    dispatcher.workers.remove(worker);
+    dispatcher.removeWorker(worker);
     dispatcher.jobs.forEach(job -> job.failures.forgetWorker(worker));
   }
 

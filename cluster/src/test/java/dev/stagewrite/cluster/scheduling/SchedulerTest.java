@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.scheduling;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.Failure;
@@ -33,6 +34,7 @@ class SchedulerTest {
   private final List<Integer> collectedIndexes = new ArrayList<>();
   private final List<Failure> jobFailures = new ArrayList<>();
   private final List<FakeWorker> workers = new ArrayList<>();
+  private boolean isCommitterStalled;
 
   private final class FakeWorker {
     final List<Assignment> held = new ArrayList<>();
@@ -100,6 +102,7 @@ class SchedulerTest {
       String jobId, int batchCount, int intermediateBatchCount, InjectedFaults faults) {
     BitSet missingIndexes = new BitSet();
     missingIndexes.set(0, batchCount);
+AtomicReference<JobSchedule> added = new AtomicReference<>();
     JobSchedule job =
         new JobSchedule(
             createPlanKey(jobId),
@@ -112,6 +115,7 @@ class SchedulerTest {
               @Override
               public void collectFragment(Fragment fragment) {
                 collectedIndexes.add(fragment.batchIndex());
+if (!isCommitterStalled) {scheduler.finishCollection(added.get(), fragment.batchIndex(), null);}
               }
 
               @Override
@@ -119,6 +123,7 @@ class SchedulerTest {
                 jobFailures.add(failure);
               }
             });
+added.set(job);
     scheduler.addJob(job);
     return job;
   }
@@ -215,13 +220,14 @@ class SchedulerTest {
   void doesNotSpeculateWhileTheCommitterIsBehind() {
     new FakeWorker(1);
     FakeWorker fast = new FakeWorker(1);
-    JobSchedule job = addJob(10_000);
+isCommitterStalled = true;
+    JobSchedule job = addJob(JobSchedule.COLLECTION_LIMIT + 8);
     while (!fast.held.isEmpty()) {
       fast.stageOldest(1);
       scheduler.runTick();
     }
     advanceClock(2000);
-    assertThat(collectedIndexes).hasSizeBetween(8000, 9000);
+    assertThat(collectedIndexes).hasSize(JobSchedule.COLLECTION_LIMIT + 1);
     assertThat(scheduler.getReplayCounts(job)).isEmpty();
   }
 
