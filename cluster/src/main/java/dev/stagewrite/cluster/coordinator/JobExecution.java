@@ -37,6 +37,7 @@ final class JobExecution implements JobListener {
   private final AtomicBoolean isFinishing = new AtomicBoolean();
   private final AtomicBoolean isCheckingState = new AtomicBoolean();
   private volatile boolean isStopped;
+  private volatile long lastReportNanos;
 
   /**
    * Reads what is staged, unless the job is new.
@@ -72,9 +73,10 @@ final class JobExecution implements JobListener {
   }
 
   void startExecution() {
+lastReportNanos = System.nanoTime();
     context.scheduler().addJob(schedule);
     runAsync(committer::prepareCommit);
-    finishIfComplete(System.nanoTime());
+    finishIfComplete();
   }
 
   /** Stops scheduling, and leaves the job as it is in the store. */
@@ -85,8 +87,8 @@ final class JobExecution implements JobListener {
 
   @Override
   public void collectFragment(Fragment fragment) {
-    long reportedAtNanos = System.nanoTime();
-    context.collectors().execute(() -> addFragment(fragment, reportedAtNanos));
+    lastReportNanos = System.nanoTime();
+    context.encoders().execute(() -> registerFragment(fragment));
   }
 
   @Override
@@ -125,25 +127,36 @@ final class JobExecution implements JobListener {
     return context.scheduler().getDispatchLimit(schedule);
   }
 
-  private void addFragment(Fragment fragment, long reportedAtNanos) {
-    if (isStopped) {
-      return;
+  private void registerFragment(Fragment fragment) {
+    if (runCollectionStep(fragment, committer::registerFragment)) {
+      finishIfComplete();
+      context.collectors().execute(() -> checkFiles(fragment));
     }
-    try {
-      committer.addFragment(fragment);
-    } catch (RuntimeException | Error e) {
-      context.scheduler().finishCollection(schedule, fragment.batchIndex(), Failure.of(e));
-      return;
-    }
-
-    context.counters().incrementCount(EventCounters.Event.STAGED_BATCHES);
-    context.counters().addCount(EventCounters.Event.STAGED_ROWS, fragment.sumRowCounts());
-    context.counters().addCount(EventCounters.Event.STAGED_BYTES, fragment.sumSizeBytes());
-    finishIfComplete(reportedAtNanos);
-    context.scheduler().finishCollection(schedule, fragment.batchIndex(), null);
   }
 
-  private void finishIfComplete(long startNanos) {
+  private void checkFiles(Fragment fragment) {
+    if (runCollectionStep(fragment, committer::checkFiles)) {
+      context.counters().incrementCount(EventCounters.Event.STAGED_BATCHES);
+      context.counters().addCount(EventCounters.Event.STAGED_ROWS, fragment.sumRowCounts());
+      context.counters().addCount(EventCounters.Event.STAGED_BYTES, fragment.sumSizeBytes());
+      context.scheduler().finishCollection(schedule, fragment.batchIndex(), null);
+    }
+  }
+
+  /** Returns false if {@code step} failed, after which the batch is delivered again. */
+  private boolean runCollectionStep(Fragment fragment, Consumer<Fragment> step) {
+    try {
+      if (!isStopped) {
+        step.accept(fragment);
+      }
+      return true;
+    } catch (RuntimeException | Error e) {
+      context.scheduler().finishCollection(schedule, fragment.batchIndex(), Failure.of(e));
+      return false;
+    }
+  }
+
+  private void finishIfComplete() {
     if (!committer.isComplete() || !isFinishing.compareAndSet(false, true)) {
       return;
     }
@@ -151,7 +164,7 @@ final class JobExecution implements JobListener {
         () -> {
           try {
             if (entry.shouldCommit()) {
-commitJob(startNanos);
+commitJob();
             } else {
               StagedResultChecker.checkStagedResult(job, committer);
               endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));
@@ -162,7 +175,7 @@ commitJob(startNanos);
         });
   }
 
-  private void commitJob(long reportedAtNanos) {
+  private void commitJob() {
     long startNanos = System.nanoTime();
     OutageRetries.callThroughOutage(
         entry.key(),
@@ -170,18 +183,18 @@ commitJob(startNanos);
         () -> {
           StagedResultChecker.checkStagedResult(job, committer);
           return committer.commitJob(
-              job.getPlan().baseVersion(), result -> announceResult(result, reportedAtNanos, startNanos));
+              job.getPlan().baseVersion(), result -> announceResult(result, startNanos));
         });
   }
 
-  private void announceResult(CommitResult result, long reportedAtNanos, long startNanos) {
-    double latencyMillis = (System.nanoTime() - reportedAtNanos) / 1e6;
+  private void announceResult(CommitResult result, long startNanos) {
+    double latencyMillis = (System.nanoTime() - lastReportNanos) / 1e6;
     endListener.accept(getProgress().withResult(result, latencyMillis));
     LOGGER.info(
         "job={} commitMillis={} queueMillis={} {}",
         job.getId(),
         Math.round(latencyMillis),
-        (startNanos - reportedAtNanos) / 1_000_000,
+        (startNanos - lastReportNanos) / 1_000_000,
         committer.getCommitPhases());
   }
 

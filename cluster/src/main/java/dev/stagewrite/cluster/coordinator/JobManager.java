@@ -49,6 +49,7 @@ final class JobManager implements JobService {
   /** The attempts that are running when dispatch pauses still report their records. */
   private static final int COLLECTOR_THREAD_COUNT = 2 * JobSchedule.COLLECTION_LIMIT;
 
+  private static final int ENCODER_THREAD_COUNT = 3;
   private static final int PLANNER_THREAD_COUNT = 32;
   private final TermContext context;
   private final BooleanSupplier saveRegistry;
@@ -81,7 +82,8 @@ final class JobManager implements JobService {
             environment,
             scheduler,
             counters,
-            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
+            ThreadPools.createBoundedExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
+ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
             new PlanningEngineCache());
     ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
     ThreadPools.scheduleRepeatedly(

@@ -9,11 +9,12 @@ import java.util.concurrent.Executor;
 /**
  * What the jobs of one coordinator term share.
  *
- * @param collectors the bounded pool that passes records to committers
+ * @param encoders the few threads that encode records into manifests
+ * @param collectors the bounded pool that checks the files of records
  */
 record TermContext(
     Environment environment,
     Scheduler scheduler,
     EventCounters counters,
-    Executor collectors,
+    Executor encoders, Executor collectors,
     PlanningEngineCache planningEngines) {}

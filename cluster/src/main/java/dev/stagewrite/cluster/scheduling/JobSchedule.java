@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.scheduling;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
@@ -43,7 +44,7 @@ public final class JobSchedule {
   /** The sum of the loads of the job's deliveries that have yet to compute. */
   long load;
 
-  int collectingCount;
+  final AtomicInteger collectingCount = new AtomicInteger();
 
   /** The ticks until the next search for stragglers. */
   private int stragglerScanDelay;
@@ -156,7 +157,7 @@ public final class JobSchedule {
   }
 
   boolean isCommitterBehind() {
-    return collectingCount >= COLLECTION_LIMIT;
+    return collectingCount.get() >= COLLECTION_LIMIT;
   }
 
   private boolean isRunnable(int index) {

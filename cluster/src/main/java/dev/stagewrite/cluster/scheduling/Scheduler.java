@@ -120,12 +120,12 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /** Ends the collection of a record. After a {@code failure} the batch is delivered again. */
-  public synchronized void finishCollection(
+  public void finishCollection(
       JobSchedule job, int batchIndex, @Nullable Failure failure) {
-    job.collectingCount--;
+    job.collectingCount.decrementAndGet();
     if (failure != null) {
-      job.markMissing(batchIndex);
-      countFailure(job, batchIndex, failure, "the coordinator");
+synchronized (this) {      job.markMissing(batchIndex);
+      countFailure(job, batchIndex, failure, "the coordinator");}
     }
   }
 
@@ -333,7 +333,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       long nowNanos) {
     int batchIndex = delivery.assignment.batchIndex();
     job.markStaged(batchIndex, wasAlreadyStaged);
-    job.collectingCount++;
+    job.collectingCount.incrementAndGet();
     job.listener.collectFragment(fragment);
     delivery.worker.stagedBatchCount++;
     if (!wasAlreadyStaged) {

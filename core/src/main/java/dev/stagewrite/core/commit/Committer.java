@@ -86,7 +86,22 @@ public final class Committer {
    * batch is ignored. The last batch's check, and any that failed, are left to the commit.
    */
   public void addFragment(Fragment fragment) {
-    collectFragment(fragment);
+    registerFragment(fragment);
+    checkFiles(fragment);
+  }
+
+  /**
+   * The first half of {@link #addFragment}, which sends no request. The records of a range are encoded
+   * one at a time, so many concurrent callers only contend for a lock.
+   */
+  public void registerFragment(Fragment fragment) {
+    job.checkFragment(fragment, generationOfIndex);
+    collector.registerFragment(fragment);
+  }
+
+  /** The second half of {@link #addFragment}. Without it, the commit sends the same requests. */
+  public void checkFiles(Fragment fragment) {
+    collector.checkFiles(fragment);
     long refreshMillis = nextRefreshMillis.get();
     long nowMillis = table.getEnvironment().clock().millis();
     boolean isDue =
@@ -330,8 +345,8 @@ commitPhases = timer.formatFields();
   }
 
   private void collectFragment(Fragment fragment) {
-    job.checkFragment(fragment, generationOfIndex);
-    collector.addFragment(fragment);
+    registerFragment(fragment);
+    collector.checkFiles(fragment);
   }
 
   private void recoverRanges() {

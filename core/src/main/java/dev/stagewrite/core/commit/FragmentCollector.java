@@ -142,9 +142,9 @@ final class FragmentCollector {
     return requests;
   }
 
-  void addFragment(Fragment fragment) {
-    Range range = ranges.get(fragment.batchIndex() / plan.rangeSize());
-    registerFragment(range, fragment);
+  /** Checks the files of a registered fragment, and writes the manifests that are ready. */
+  void checkFiles(Fragment fragment) {
+    Range range = getRange(fragment);
     // After the last batch, the commit sends the pending requests together with its own.
     if (missingCount == 0) {
       return;
@@ -204,7 +204,13 @@ final class FragmentCollector {
     }
   }
 
-  private void registerFragment(Range range, Fragment fragment) {
+  private Range getRange(Fragment fragment) {
+    return ranges.get(fragment.batchIndex() / plan.rangeSize());
+  }
+
+  /** Encodes a fragment, and adds its file checks to the pending requests. It sends no request. */
+  void registerFragment(Fragment fragment) {
+    Range range = getRange(fragment);
     synchronized (range) {
       RangeBuilder builder = range.builder;
       if (builder == null || !builder.addFragment(fragment)) {
