@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision increments on every write, so that neither content nor ETag repeats
  * @param holderId identifies the active coordinator's process; null after it released the lease
  * @param timeoutMillis how long a standby must see no renewal before it takes over
+ * @param workerCount the workers that the holder reaches; null if unknown
  * @param jobs the jobs that are running, or whose cleanup is due
  */
 record ClusterRecord(
@@ -19,4 +20,5 @@ record ClusterRecord(
     @Nullable String holderId,
     String holderName,
     long timeoutMillis,
+    @Nullable Integer workerCount,
     List<JobEntry> jobs) {}

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import java.util.function.Predicate;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
@@ -36,6 +37,7 @@ public final class Coordinator
     implements JobService, MessageEndpoint<WorkerMessage, CoordinatorMessage>, AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WORKER_SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final int THROUGHPUT_SAMPLE_COUNT = 900;
   private final Environment environment;
   private final String name;
@@ -175,7 +177,32 @@ public final class Coordinator
     }
   }
 
+  private synchronized int countResponsiveWorkers(Predicate<WorkerConnection> filter) {
+    long nowNanos = System.nanoTime();
+    return (int) connections.stream().filter(connection -> nowNanos - connection.silenceDeadlineNanos < 0).filter(filter).count();
+  }
+
   private final class TermListener implements LeaderLease.Listener {
+    private boolean isWarmedUp;
+
+    @Override
+    public int countWorkers() {
+      return countResponsiveWorkers(connection -> true);
+    }
+
+    @Override
+    public int countOrphanedWorkers() {
+      return countResponsiveWorkers(connection -> connection.isOrphaned);
+    }
+
+    @Override
+    public void observeJobs(List<JobEntry> jobs) {
+      if (!isWarmedUp && !jobs.isEmpty()) {
+        isWarmedUp = true;
+        environment.parallelism().executor().execute(() -> ManagedJob.rehearseRecovery(environment, jobs.get(0).key()));
+      }
+    }
+
     @Override
     public void startTerm(long termEpoch, List<JobEntry> jobs) {
       counters.incrementCount(EventCounters.Event.TAKEOVERS);
@@ -200,6 +227,8 @@ public final class Coordinator
   private final class WorkerConnection implements Receiver<WorkerMessage> {
     private final Consumer<CoordinatorMessage> sender;
     private volatile @Nullable Receiver<WorkerMessage> termReceiver;
+    private volatile long silenceDeadlineNanos = System.nanoTime();
+    private volatile boolean isOrphaned;
 
     WorkerConnection(Consumer<CoordinatorMessage> sender) {
       this.sender = sender;
@@ -213,6 +242,8 @@ public final class Coordinator
 
     @Override
     public void receiveMessage(WorkerMessage message) {
+silenceDeadlineNanos = System.nanoTime() + WORKER_SILENCE_TIMEOUT.toNanos();
+isOrphaned = message.epoch() == CoordinatorMessage.STANDBY_EPOCH;
       Receiver<WorkerMessage> receiver = termReceiver;
       if (receiver != null) {
         receiver.receiveMessage(message);

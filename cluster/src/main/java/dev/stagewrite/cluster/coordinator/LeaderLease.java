@@ -21,13 +21,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Elects the active coordinator through conditional writes of one object. A standby takes over
  * after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can
- * expire the lease. The lease decides only who does the work: two holders are harmless.
+ * expire the lease. It also takes over from a holder that is cut off from the workers. The lease decides only who does the work: two holders are harmless.
  * Thread-safe.
  */
 final class LeaderLease {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderLease.class);
   private static final long MINIMUM_TIMEOUT_MILLIS = 2500;
+
+  /** Subtracted from the timeout once the holder's connections to most workers have closed. */
+  private static final long DISCONNECTION_DISCOUNT_MILLIS = 1750;
+
   private static final long MAXIMUM_TIMEOUT_MILLIS = 30_000;
   private static final int POLLS_PER_RENEWAL = 2;
   private static final int LATENCY_SAMPLE_COUNT = 5;
@@ -43,6 +47,10 @@ final class LeaderLease {
   private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
   private long pollCount;
   private long unchangedCount;
+
+  /** The consecutive reads at which this standby reached over twice as many workers as the holder. */
+  private long isolatedHolderCount;
+
   private boolean hasReadRecord;
   private boolean isReleased;
 
@@ -53,6 +61,15 @@ final class LeaderLease {
     void endTerm();
 
     List<JobEntry> getJobEntries();
+
+    /** Counts the workers from which a message has recently arrived. */
+    int countWorkers();
+
+    /** Counts those of them that are connected to no active coordinator. */
+    int countOrphanedWorkers();
+
+    /** Receives the holder's registry on each read of a standby. Must not block. */
+    void observeJobs(List<JobEntry> jobs);
   }
 
   LeaderLease(Environment environment, Location statePrefix, String name, Listener listener) {
@@ -87,10 +104,25 @@ final class LeaderLease {
         && (record == null
             || record.holderId() == null
             || (isFirstRead && record.holderName().equals(name))
-            || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis())) {
+            || hasHolderFailed(record))) {
       writeRecord(
           record == null ? 1 : record.epoch() + 1, id, record == null ? List.of() : record.jobs());
+    } else if (!isHeld() && record != null) {
+      listener.observeJobs(record.jobs());
     }
+  }
+
+  /** Counts one read, and returns whether the holder has stopped renewing or has lost its workers. */
+  private boolean hasHolderFailed(ClusterRecord record) {
+    int workerCount = listener.countWorkers();
+    Integer holderWorkerCount = record.workerCount();
+    // The factor keeps the lease from alternating between the sides of a partition.
+    boolean isIsolated = holderWorkerCount != null && workerCount > 2 * holderWorkerCount;
+    isolatedHolderCount = isIsolated ? isolatedHolderCount + 1 : 0;
+    long discountMillis =
+        2 * listener.countOrphanedWorkers() > workerCount ? DISCONNECTION_DISCOUNT_MILLIS : 0;
+    return isolatedHolderCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis()
+        || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis() - discountMillis;
   }
 
   /** Writes the current registry if the lease is held, and returns whether it is still held. */
@@ -133,6 +165,7 @@ final class LeaderLease {
             holderId,
             name,
             computeTimeoutMillis(),
+listener.countWorkers(),
             jobs);
     long startNanos = System.nanoTime();
     Optional<String> etag =
@@ -181,6 +214,7 @@ final class LeaderLease {
           record.epoch(),
           record.jobs().size());
       heldEpoch = record.epoch();
+isolatedHolderCount = 0;
       listener.startTerm(record.epoch(), record.jobs());
     }
   }

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -61,6 +63,18 @@ final class ManagedJob {
       return progress.withResult(Committer.getOutcome(progress.key().jobId(), endedState), 0);
     } catch (StagewriteException e) {
       return progress.withPhase(JobProgress.Phase.FAILED, Failure.of(e));
+    }
+  }
+
+  /** Loads the classes that continuing a job needs, ahead of a takeover. It writes nothing. */
+  static void rehearseRecovery(Environment environment, JobKey key) {
+    try {
+      Job job = Job.load(Table.at(environment, key.table()), key.jobId());
+      Committer committer = new Committer(job);
+      committer.prepareCommit();
+      job.findFragment(0, null).ifPresent(committer::registerFragment);
+    } catch (StagewriteException e) {
+      LOGGER.debug("job={} was not rehearsed: {}", key.jobId(), e.getMessage());
     }
   }
 

@@ -184,6 +184,8 @@ public final class Worker
       message.assignments().forEach(this::startTask);
       message.cancelledIds().forEach(this::cancelTask);
       message.endedPlans().forEach(resources.runners()::markEnded);
+    } else {
+      sendStandbyHeartbeat(link);
     }
   }
 
@@ -205,7 +207,13 @@ public final class Worker
       activeEpoch = selectedEpoch;
       needsRegistration = true;
       scheduleSend();
+      links.stream().filter(link -> !link.equals(activeLink)).forEach(this::sendStandbyHeartbeat);
     }
+  }
+
+  /** Tells a standby that it reaches this worker, and whether the worker has an active coordinator. */
+  private synchronized void sendStandbyHeartbeat(Link link) {
+    link.sender.accept(new WorkerMessage(activeEpoch, null, List.of(), List.of(), List.of(), isDraining));
   }
 
   private synchronized void startTask(Assignment assignment) {

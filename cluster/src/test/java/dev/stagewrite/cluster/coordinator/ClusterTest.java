@@ -138,6 +138,20 @@ class ClusterTest {
   }
 
   @Test
+  void standbyTakesOverFromCoordinatorThatReachesNoWorker() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+    CompletableFuture<JobProgress> client = startJob(submission);
+    waitUntil(() -> first.awaitProgress(submission.toKey()).phase() == JobProgress.Phase.RUNNING);
+    cluster.startWorker(1, cluster.getEndpoints().subList(1, 2), (operation, location) -> {});
+    assertThat(client.join().result().version()).isEqualTo(1);
+    assertThat(second.isActive()).isTrue();
+    waitUntil(() -> !first.isActive());
+    cluster.assertAllRowsOnce("result", 3);
+  }
+
+  @Test
   void storeOutageDoesNotMoveTheLease() {
     AtomicInteger remainingFailureCount = new AtomicInteger();
     ClusterFixture.RequestHook outage =

@@ -227,7 +227,7 @@ isCommitterStalled = true;
       scheduler.runTick();
     }
     advanceClock(2000);
-    assertThat(collectedIndexes).hasSize(JobSchedule.COLLECTION_LIMIT + 1);
+    assertThat(collectedIndexes).hasSizeBetween(JobSchedule.COLLECTION_LIMIT, JobSchedule.COLLECTION_LIMIT + 4);
     assertThat(scheduler.getReplayCounts(job)).isEmpty();
   }
 

@@ -1,0 +1,96 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Polls leases in a fixed order. They count reads, so no time has to pass. */
+class LeaderLeaseTest {
+  /** More reads than the longest timeout needs. */
+  private static final int POLL_COUNT = 130;
+
+  private final List<String> startedTerms = new ArrayList<>();
+  @TempDir private Path directory;
+
+  private final class Candidate implements LeaderLease.Listener {
+    final String name;
+    final int workerCount;
+    final int orphanedWorkerCount;
+    final LeaderLease lease;
+
+    Candidate(String name, int workerCount, int orphanedWorkerCount) {
+      this.name = name;
+      this.workerCount = workerCount;
+      this.orphanedWorkerCount = orphanedWorkerCount;
+      lease = new LeaderLease(Environment.of(new LocalObjectStore()), Location.of(directory), name, this);
+    }
+
+    @Override
+    public void startTerm(long epoch, List<JobEntry> jobs) {
+      startedTerms.add(name);
+    }
+
+    @Override
+    public void endTerm() {}
+
+    @Override
+    public List<JobEntry> getJobEntries() {
+      return List.of();
+    }
+
+    @Override
+    public int countWorkers() {
+      return workerCount;
+    }
+
+    @Override
+    public int countOrphanedWorkers() {
+      return orphanedWorkerCount;
+    }
+
+    @Override
+    public void observeJobs(List<JobEntry> jobs) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, first", "300, 300, first", "200, 400, first", "0, 1, first second", "1, 599, first second"})
+  void movesLeaseOnlyToStandbyWithOverTwiceTheWorkers(
+      int holderWorkerCount, int standbyWorkerCount, String expectedTerms) {
+    Candidate first = new Candidate("first", holderWorkerCount, holderWorkerCount);
+    Candidate second = new Candidate("second", standbyWorkerCount, standbyWorkerCount);
+    for (int pollIndex = 0; pollIndex < POLL_COUNT; pollIndex++) {
+      first.lease.pollLease();
+      second.lease.pollLease();
+    }
+    assertThat(String.join(" ", startedTerms)).isEqualTo(expectedTerms);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 11", "5, 11", "6, 4"})
+  void takesOverRecordWithoutWorkerCountSoonerIfMostWorkersAreOrphaned(
+      int orphanedWorkerCount, int expectedReadCount) throws IOException {
+    Files.writeString(
+        directory.resolve("lease"),
+        """
+        {"formatVersion": 1, "value": {"epoch": 1, "revision": 9, "holderId": "id",
+         "holderName": "first", "timeoutMillis": 2500, "jobs": []}}
+        """);
+    Candidate second = new Candidate("second", 10, orphanedWorkerCount);
+    int readCount = 0;
+    for (; startedTerms.isEmpty() && readCount < POLL_COUNT; readCount++) {
+      second.lease.pollLease();
+    }
+    assertThat(readCount).isEqualTo(expectedReadCount);
+  }
+}
