@@ -1,21 +1,15 @@
 package dev.stagewrite.benchmarks;
 
-import dev.stagewrite.core.Parallelism;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import dev.stagewrite.benchmarks.cluster.SimulatedWorker;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.benchmarks.cluster.SimulatedWorker;
 import dev.stagewrite.benchmarks.protocol.SimulatedStore;
 import dev.stagewrite.benchmarks.protocol.SyntheticJob;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
-import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
-import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -31,10 +25,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -42,8 +34,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Runs a real coordinator with simulated workers on a simulated
- * store, and measures its rate, its commit latency and its heap.
+ * Runs a real coordinator with simulated workers on a simulated store, and measures its rate, its
+ * commit latency and its heap.
  */
 @Command(
     name = "coordinator-scale",
@@ -52,8 +44,8 @@ import picocli.CommandLine.Option;
     footer = "%nExample: JAVA_TOOL_OPTIONS=-Xmx1g bin/benchmark coordinator-scale")
 public final class CoordinatorScaleBenchmark implements Callable<Integer> {
   /**
-   * Only these final batches and the commit have S3's latency and a limited request rate; the others
-   * run as fast as they can.
+   * Only these final batches and the commit have S3's latency and a limited request rate; the
+   * others run as fast as they can.
    */
   private static final int FINAL_BATCH_COUNT = 100_000;
 
@@ -65,7 +57,9 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
   @Option(names = "--workers", description = "Workers with one slot each.")
   private int workerCount = 6000;
 
-  @Option(names = "--store-rate", description = "Requests per second that the store serves; a batch needs four.")
+  @Option(
+      names = "--store-rate",
+      description = "Requests per second that the store serves; a batch needs four.")
   private int storeRequestRate = 24_000;
 
   /** Runs the benchmark. */
@@ -100,11 +94,15 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
       }
       List<ScheduledExecutorService> threads =
-          Stream.generate(() -> Executors.newSingleThreadScheduledExecutor(Parallelism.createThreadFactory("worker")))
+          Stream.generate(
+                  () ->
+                      Executors.newSingleThreadScheduledExecutor(
+                          Parallelism.createThreadFactory("worker")))
               .limit(WORKER_THREAD_COUNT)
               .toList();
       for (int index = 0; index < workerCount; index++) {
-        new SimulatedWorker(job, store, threads.get(index % WORKER_THREAD_COUNT)).connectCoordinator(coordinator);
+        new SimulatedWorker(job, store, threads.get(index % WORKER_THREAD_COUNT))
+            .connectCoordinator(coordinator);
       }
       long startNanos = System.nanoTime();
       AtomicLong peakHeapBytes = new AtomicLong();
@@ -112,10 +110,10 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
           coordinator.runJob(
               new JobSubmission(request, 0.04, 0),
               progress -> {
-if (progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT) {
-store.setLatency(SimulatedStore.LATENCY);
-store.setServiceTime(Duration.ofSeconds(1).dividedBy(storeRequestRate));
-}
+                if (progress.stagedBatchCount() > batchCount - FINAL_BATCH_COUNT) {
+                  store.setLatency(SimulatedStore.LATENCY);
+                  store.setServiceTime(Duration.ofSeconds(1).dividedBy(storeRequestRate));
+                }
                 peakHeapBytes.accumulateAndGet(measureHeapAfterCollection(), Math::max);
               });
       double seconds = (System.nanoTime() - startNanos) / 1e9;

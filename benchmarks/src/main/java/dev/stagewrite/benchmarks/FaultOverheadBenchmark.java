@@ -26,7 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Measures the wall time that one fault adds to a CPU-bound job. Runs with and without the faults
+ * Measures the wall time that faults add to a CPU-bound job. Runs with and without the faults
  * alternate.
  */
 @Command(
@@ -36,17 +36,24 @@ import picocli.CommandLine.Option;
     footer = "%nExample: bin/benchmark fault-overhead --faults none,slow_worker")
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
-  private static final int WARM_UP_RUN_COUNT = 2;
+  private static final int STORE_COUNT = 3;
 
   /** What happens during a run. */
   private enum Fault {
     NONE,
     /** One worker is stopped for 90 ms of every 100 ms. */
     SLOW_WORKER,
-    /** One worker is killed when a third of the batches are staged, and started again at once. */
+    /**
+     * A tenth of the workers are killed when a third of the batches are staged, and started again
+     * at once.
+     */
     KILLED_WORKER,
     /** The active coordinator is killed when a third of the batches are staged. */
-    KILLED_COORDINATOR
+    KILLED_COORDINATOR,
+    /** One store node is killed when a third of the batches are staged. */
+    KILLED_STORE,
+    /** The three kills at once. Only the workers are started again during the job. */
+    COMBINED
   }
 
   @Option(names = "--faults", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
@@ -61,6 +68,11 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   @Option(names = "--runs", description = "Timed runs with each fault.")
   private int runCount = 3;
 
+  @Option(names = "--warm-ups", description = "Untimed runs before them.")
+  private int warmUpRunCount = 2;
+
+  private int killedStoreCount;
+
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
     System.exit(
@@ -71,9 +83,10 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    try (SyntheticCluster cluster = new SyntheticCluster(new ClusterSize(1, 2, workerCount, 1))) {
+    try (SyntheticCluster cluster =
+        new SyntheticCluster(new ClusterSize(STORE_COUNT, 2, workerCount, 1))) {
       cluster.generateInput(batchCount, 300_000);
-      for (int runIndex = 0; runIndex < WARM_UP_RUN_COUNT; runIndex++) {
+      for (int runIndex = 0; runIndex < warmUpRunCount; runIndex++) {
         timeJob(cluster, Fault.NONE);
       }
       Map<Fault, List<Double>> seconds = new LinkedHashMap<>();
@@ -85,10 +98,12 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
       seconds.forEach(
           (fault, samples) ->
               System.out.println(fault + ": " + SyntheticCluster.formatSeconds(samples)));
-      System.out.printf(
-          Locale.ROOT,
-          "The capacity that a slow worker loses adds %.1f%% with any scheduler.%n",
-          100 * (workerCount / (workerCount - 0.9) - 1));
+      if (faults.contains(Fault.SLOW_WORKER)) {
+        System.out.printf(
+            Locale.ROOT,
+            "The capacity that a slow worker loses adds %.1f%% with any scheduler.%n",
+            100 * (workerCount / (workerCount - 0.9) - 1));
+      }
     }
     return 0;
   }
@@ -118,12 +133,16 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
                   progress -> {
                     if (progress.stagedBatchCount() > batchCount / 3
                         && !isInjected.getAndSet(true)) {
-                      killNode(nodes, fault);
+                      killNodes(nodes, fault);
                     }
                   });
       wallSeconds = (System.nanoTime() - startNanos) / 1e9;
       System.out.printf(
-          Locale.ROOT, "%s: wall=%.2f s, replays=%d%n", fault, wallSeconds, result.replayCount());
+          Locale.ROOT,
+          "%s: wall=%.2f s, extra attempts=%s%n",
+          fault,
+          wallSeconds,
+          result.replayCountsByCause());
     } finally {
       if (throttle != null) {
         throttle.getOutputStream().close();
@@ -135,19 +154,29 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     return wallSeconds;
   }
 
-  private static void killNode(LocalCluster nodes, Fault fault) {
-    if (fault == Fault.KILLED_WORKER) {
-      ProcessHandle worker = nodes.getNodes("worker").get(1).findProcess().orElseThrow();
-      worker.destroyForcibly();
-      worker.onExit().join();
-      try {
-        nodes.launchMissingNodes();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    } else if (fault == Fault.KILLED_COORDINATOR) {
-      findActiveCoordinator(nodes).flatMap(Node::findProcess).orElseThrow().destroyForcibly();
-      long killedAtNanos = System.nanoTime();
+  private void killNodes(LocalCluster nodes, Fault fault) {
+    boolean killsCoordinator = fault == Fault.KILLED_COORDINATOR || fault == Fault.COMBINED;
+    List<Node> victims = new ArrayList<>();
+    if (killsCoordinator) {
+      victims.add(findActiveCoordinator(nodes).orElseThrow());
+    }
+    if (fault == Fault.KILLED_STORE || fault == Fault.COMBINED) {
+      victims.add(nodes.getNodes("store").get(killedStoreCount++ % STORE_COUNT));
+    }
+    if (fault == Fault.KILLED_WORKER || fault == Fault.COMBINED) {
+      victims.addAll(nodes.getNodes("worker").subList(workerCount * 9 / 10, workerCount));
+    }
+    List<ProcessHandle> processes =
+        victims.stream().map(node -> node.findProcess().orElseThrow()).toList();
+    long killedAtNanos = System.nanoTime();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+    try {
+      nodes.launchMissingNodes(node -> node.role().equals("worker"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (killsCoordinator) {
       do {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
       } while (findActiveCoordinator(nodes).isEmpty());

@@ -45,7 +45,8 @@ public final class SimulatedWorker {
   private void applyMessage(CoordinatorMessage message) {
     if (epoch != message.epoch()) {
       epoch = message.epoch();
-      sendMessage(new WorkerMessage.Registration("worker", 1, List.of(), List.of()), List.of(), List.of());
+      sendMessage(
+          new WorkerMessage.Registration("worker", 1, List.of(), List.of()), List.of(), List.of());
     } else if (message.assignments().isEmpty()) {
       sendMessage(null, List.of(), List.of());
     }
@@ -54,7 +55,8 @@ public final class SimulatedWorker {
 
   private void computeBatch(Assignment assignment) {
     WorkerMessage.Computed computed =
-        new WorkerMessage.Computed(assignment.id(), INPUT_SIZE_BYTES, REPORTED_COMPUTE_TIME.toNanos(), 0);
+        new WorkerMessage.Computed(
+            assignment.id(), INPUT_SIZE_BYTES, REPORTED_COMPUTE_TIME.toNanos(), 0);
     sendMessage(null, List.of(computed), List.of());
     sendRequest(() -> sendRequest(() -> reportBatch(assignment)));
   }
@@ -62,7 +64,10 @@ public final class SimulatedWorker {
   private void reportBatch(Assignment assignment) {
     WorkerMessage.Report report =
         new WorkerMessage.Report(
-            assignment.id(), SyntheticJob.createFragment(job, assignment.batchIndex()), null, false);
+            assignment.id(),
+            SyntheticJob.createFragment(job, assignment.batchIndex()),
+            null,
+            false);
     sendMessage(null, List.of(), List.of(report));
   }
 
@@ -74,6 +79,9 @@ public final class SimulatedWorker {
       WorkerMessage.@Nullable Registration registration,
       List<WorkerMessage.Computed> computed,
       List<WorkerMessage.Report> reports) {
-    connection.join().receiveMessage(new WorkerMessage(epoch, registration, List.of(), computed, reports, false));
+    connection
+        .join()
+        .receiveMessage(
+            new WorkerMessage(epoch, registration, List.of(), computed, reports, false));
   }
 }

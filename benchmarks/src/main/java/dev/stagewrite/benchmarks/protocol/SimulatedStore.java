@@ -60,7 +60,8 @@ public final class SimulatedStore implements ObjectStore {
     }
     long nowNanos = System.nanoTime();
     long endNanos =
-        queueEndNanos.updateAndGet(previous -> Math.max(previous, nowNanos) + serviceTime.toNanos());
+        queueEndNanos.updateAndGet(
+            previous -> Math.max(previous, nowNanos) + serviceTime.toNanos());
     return latency.plusNanos(endNanos - nowNanos);
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -115,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts each node that is not running, and waits until every node is ready. */
   public void startMissingNodes() throws IOException {
-    launchMissingNodes();
+    launchMissingNodes(node -> true);
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     for (Node node : nodes) {
       while (adminClient.readStatus(node).state() != AdminClient.State.READY) {
@@ -137,11 +138,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts each node that is not running, without waiting for it. */
-  public void launchMissingNodes() throws IOException {
+  /** Starts each selected node that is not running, without waiting for it. */
+  public void launchMissingNodes(Predicate<Node> isSelected) throws IOException {
     try {
       for (int index = 0; index < nodes.size(); index++) {
-        if (nodes.get(index).findProcess().isEmpty()) {
+        if (isSelected.test(nodes.get(index)) && nodes.get(index).findProcess().isEmpty()) {
           nodes.set(index, launchNode(nodes.get(index)));
         }
       }

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.function.Predicate;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
@@ -27,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,7 +179,11 @@ public final class Coordinator
 
   private synchronized int countResponsiveWorkers(Predicate<WorkerConnection> filter) {
     long nowNanos = System.nanoTime();
-    return (int) connections.stream().filter(connection -> nowNanos - connection.silenceDeadlineNanos < 0).filter(filter).count();
+    return (int)
+        connections.stream()
+            .filter(connection -> nowNanos - connection.silenceDeadlineNanos < 0)
+            .filter(filter)
+            .count();
   }
 
   private final class TermListener implements LeaderLease.Listener {
@@ -199,7 +203,10 @@ public final class Coordinator
     public void observeJobs(List<JobEntry> jobs) {
       if (!isWarmedUp && !jobs.isEmpty()) {
         isWarmedUp = true;
-        environment.parallelism().executor().execute(() -> ManagedJob.rehearseRecovery(environment, jobs.get(0).key()));
+        environment
+            .parallelism()
+            .executor()
+            .execute(() -> ManagedJob.rehearseRecovery(environment, jobs.get(0).key()));
       }
     }
 
@@ -242,8 +249,8 @@ public final class Coordinator
 
     @Override
     public void receiveMessage(WorkerMessage message) {
-silenceDeadlineNanos = System.nanoTime() + WORKER_SILENCE_TIMEOUT.toNanos();
-isOrphaned = message.epoch() == CoordinatorMessage.STANDBY_EPOCH;
+      silenceDeadlineNanos = System.nanoTime() + WORKER_SILENCE_TIMEOUT.toNanos();
+      isOrphaned = message.epoch() == CoordinatorMessage.STANDBY_EPOCH;
       Receiver<WorkerMessage> receiver = termReceiver;
       if (receiver != null) {
         receiver.receiveMessage(message);

@@ -73,7 +73,7 @@ final class JobExecution implements JobListener {
   }
 
   void startExecution() {
-lastReportNanos = System.nanoTime();
+    lastReportNanos = System.nanoTime();
     context.scheduler().addJob(schedule);
     runAsync(committer::prepareCommit);
     finishIfComplete();
@@ -164,7 +164,7 @@ lastReportNanos = System.nanoTime();
         () -> {
           try {
             if (entry.shouldCommit()) {
-commitJob();
+              commitJob();
             } else {
               StagedResultChecker.checkStagedResult(job, committer);
               endListener.accept(getProgress().withPhase(JobProgress.Phase.STAGED, null));

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -8,6 +7,7 @@ import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
@@ -83,7 +83,7 @@ final class JobManager implements JobService {
             scheduler,
             counters,
             ThreadPools.createBoundedExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
-ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
+            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
             new PlanningEngineCache());
     ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
     ThreadPools.scheduleRepeatedly(

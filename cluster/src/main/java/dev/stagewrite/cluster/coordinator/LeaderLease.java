@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Elects the active coordinator through conditional writes of one object. A standby takes over
  * after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can
- * expire the lease. It also takes over from a holder that is cut off from the workers. The lease decides only who does the work: two holders are harmless.
- * Thread-safe.
+ * expire the lease. It also takes over from a holder that is cut off from the workers. The lease
+ * decides only who does the work: two holders are harmless. Thread-safe.
  */
 final class LeaderLease {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -48,7 +48,9 @@ final class LeaderLease {
   private long pollCount;
   private long unchangedCount;
 
-  /** The consecutive reads at which this standby reached over twice as many workers as the holder. */
+  /**
+   * The consecutive reads at which this standby reached over twice as many workers as the holder.
+   */
   private long isolatedHolderCount;
 
   private boolean hasReadRecord;
@@ -112,7 +114,9 @@ final class LeaderLease {
     }
   }
 
-  /** Counts one read, and returns whether the holder has stopped renewing or has lost its workers. */
+  /**
+   * Counts one read, and returns whether the holder has stopped renewing or has lost its workers.
+   */
   private boolean hasHolderFailed(ClusterRecord record) {
     int workerCount = listener.countWorkers();
     Integer holderWorkerCount = record.workerCount();
@@ -165,7 +169,7 @@ final class LeaderLease {
             holderId,
             name,
             computeTimeoutMillis(),
-listener.countWorkers(),
+            listener.countWorkers(),
             jobs);
     long startNanos = System.nanoTime();
     Optional<String> etag =
@@ -214,7 +218,7 @@ listener.countWorkers(),
           record.epoch(),
           record.jobs().size());
       heldEpoch = record.epoch();
-isolatedHolderCount = 0;
+      isolatedHolderCount = 0;
       listener.startTerm(record.epoch(), record.jobs());
     }
   }

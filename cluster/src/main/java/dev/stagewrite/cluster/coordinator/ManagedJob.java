@@ -1,8 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.api.JobKey;
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
@@ -14,6 +13,7 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryPlanner;

@@ -16,5 +16,6 @@ record TermContext(
     Environment environment,
     Scheduler scheduler,
     EventCounters counters,
-    Executor encoders, Executor collectors,
+    Executor encoders,
+    Executor collectors,
     PlanningEngineCache planningEngines) {}

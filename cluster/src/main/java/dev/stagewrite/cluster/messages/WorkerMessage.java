@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What a worker sends to the active coordinator: all events since its previous message. A message
  * with empty lists is a heartbeat, and standbys get only those.
  *
- * @param epoch the epoch of the coordinator that the worker follows; {@link CoordinatorMessage#STANDBY_EPOCH} without one
+ * @param epoch the epoch of the coordinator that the worker follows; {@link
+ *     CoordinatorMessage#STANDBY_EPOCH} without one
  * @param registration present in the first message of each connection and epoch
  * @param isDraining whether the worker accepts no further assignments
  */

@@ -80,7 +80,9 @@ final class Dispatcher {
       moveWaitingBatches(idleWorkers, nowNanos);
     }
     for (JobSchedule job : jobs) {
-      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount && !job.isCommitterBehind() && job.pollStragglerScan()) {
+      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount
+          && !job.isCommitterBehind()
+          && job.pollStragglerScan()) {
         speculateOnStragglers(job, SPECULATION_FRACTION * slotCount, nowNanos);
       }
     }
@@ -208,7 +210,8 @@ final class Dispatcher {
             work.delayMillis(),
             job.inputs.findInput(work.batchIndex()));
     Delivery delivery =
-        new Delivery(assignment, worker, job.getTimings(work.batchIndex()).getDepth(slotCount), nowNanos);
+        new Delivery(
+            assignment, worker, job.getTimings(work.batchIndex()).getDepth(slotCount), nowNanos);
     delivery.job = job;
     job.load += delivery.load;
     job.addAttempt(delivery);

@@ -120,12 +120,13 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /** Ends the collection of a record. After a {@code failure} the batch is delivered again. */
-  public void finishCollection(
-      JobSchedule job, int batchIndex, @Nullable Failure failure) {
+  public void finishCollection(JobSchedule job, int batchIndex, @Nullable Failure failure) {
     job.collectingCount.decrementAndGet();
     if (failure != null) {
-synchronized (this) {      job.markMissing(batchIndex);
-      countFailure(job, batchIndex, failure, "the coordinator");}
+      synchronized (this) {
+        job.markMissing(batchIndex);
+        countFailure(job, batchIndex, failure, "the coordinator");
+      }
     }
   }
 

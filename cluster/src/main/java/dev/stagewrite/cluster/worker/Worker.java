@@ -211,9 +211,12 @@ public final class Worker
     }
   }
 
-  /** Tells a standby that it reaches this worker, and whether the worker has an active coordinator. */
+  /**
+   * Tells a standby that it reaches this worker, and whether the worker has an active coordinator.
+   */
   private synchronized void sendStandbyHeartbeat(Link link) {
-    link.sender.accept(new WorkerMessage(activeEpoch, null, List.of(), List.of(), List.of(), isDraining));
+    link.sender.accept(
+        new WorkerMessage(activeEpoch, null, List.of(), List.of(), List.of(), isDraining));
   }
 
   private synchronized void startTask(Assignment assignment) {

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +32,9 @@ class LeaderLeaseTest {
       this.name = name;
       this.workerCount = workerCount;
       this.orphanedWorkerCount = orphanedWorkerCount;
-      lease = new LeaderLease(Environment.of(new LocalObjectStore()), Location.of(directory), name, this);
+      lease =
+          new LeaderLease(
+              Environment.of(new LocalObjectStore()), Location.of(directory), name, this);
     }
 
     @Override
@@ -64,7 +65,13 @@ class LeaderLeaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, first", "300, 300, first", "200, 400, first", "0, 1, first second", "1, 599, first second"})
+  @CsvSource({
+    "0, 0, first",
+    "300, 300, first",
+    "200, 400, first",
+    "0, 1, first second",
+    "1, 599, first second"
+  })
   void movesLeaseOnlyToStandbyWithOverTwiceTheWorkers(
       int holderWorkerCount, int standbyWorkerCount, String expectedTerms) {
     Candidate first = new Candidate("first", holderWorkerCount, holderWorkerCount);

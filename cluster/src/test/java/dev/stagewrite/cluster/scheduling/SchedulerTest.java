@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.scheduling;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.Failure;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -102,7 +102,7 @@ class SchedulerTest {
       String jobId, int batchCount, int intermediateBatchCount, InjectedFaults faults) {
     BitSet missingIndexes = new BitSet();
     missingIndexes.set(0, batchCount);
-AtomicReference<JobSchedule> added = new AtomicReference<>();
+    AtomicReference<JobSchedule> added = new AtomicReference<>();
     JobSchedule job =
         new JobSchedule(
             createPlanKey(jobId),
@@ -115,7 +115,9 @@ AtomicReference<JobSchedule> added = new AtomicReference<>();
               @Override
               public void collectFragment(Fragment fragment) {
                 collectedIndexes.add(fragment.batchIndex());
-if (!isCommitterStalled) {scheduler.finishCollection(added.get(), fragment.batchIndex(), null);}
+                if (!isCommitterStalled) {
+                  scheduler.finishCollection(added.get(), fragment.batchIndex(), null);
+                }
               }
 
               @Override
@@ -123,7 +125,7 @@ if (!isCommitterStalled) {scheduler.finishCollection(added.get(), fragment.batch
                 jobFailures.add(failure);
               }
             });
-added.set(job);
+    added.set(job);
     scheduler.addJob(job);
     return job;
   }
@@ -220,14 +222,15 @@ added.set(job);
   void doesNotSpeculateWhileTheCommitterIsBehind() {
     new FakeWorker(1);
     FakeWorker fast = new FakeWorker(1);
-isCommitterStalled = true;
+    isCommitterStalled = true;
     JobSchedule job = addJob(JobSchedule.COLLECTION_LIMIT + 8);
     while (!fast.held.isEmpty()) {
       fast.stageOldest(1);
       scheduler.runTick();
     }
     advanceClock(2000);
-    assertThat(collectedIndexes).hasSizeBetween(JobSchedule.COLLECTION_LIMIT, JobSchedule.COLLECTION_LIMIT + 4);
+    assertThat(collectedIndexes)
+        .hasSizeBetween(JobSchedule.COLLECTION_LIMIT, JobSchedule.COLLECTION_LIMIT + 4);
     assertThat(scheduler.getReplayCounts(job)).isEmpty();
   }
 

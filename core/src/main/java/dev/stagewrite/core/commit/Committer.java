@@ -91,8 +91,8 @@ public final class Committer {
   }
 
   /**
-   * The first half of {@link #addFragment}, which sends no request. The records of a range are encoded
-   * one at a time, so many concurrent callers only contend for a lock.
+   * The first half of {@link #addFragment}, which sends no request. The records of a range are
+   * encoded one at a time, so many concurrent callers only contend for a lock.
    */
   public void registerFragment(Fragment fragment) {
     job.checkFragment(fragment, generationOfIndex);
@@ -272,7 +272,8 @@ public final class Committer {
                         writeCandidate(
                             ranges,
                             CommitBase.read(job, observation, head.orElse(null)),
-baseVersion, timer));
+                            baseVersion,
+                            timer));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
         // its commit looks like a
@@ -288,10 +289,14 @@ baseVersion, timer));
               () ->
                   stateMachine
                       .writeState(observation, observation.state().toCommitting(candidate.update()))
-                      .filter(written -> {timer.endPhase("intent"); return table.applyUpdate(candidate.update());}));
+                      .filter(
+                          written -> {
+                            timer.endPhase("intent");
+                            return table.applyUpdate(candidate.update());
+                          }));
       if (intentState.isPresent()) {
-timer.endPhase("pointer");
-commitPhases = timer.formatFields();
+        timer.endPhase("pointer");
+        commitPhases = timer.formatFields();
         onVisible.accept(candidate.result());
         recordResult(intentState.get(), candidate.result());
         return candidate.result();
@@ -379,7 +384,7 @@ commitPhases = timer.formatFields();
   /** Returns once the store has acknowledged every file that the candidate references. */
   private VersionBuilder.Candidate writeCandidate(
       List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
-timer.endPhase("read");
+    timer.endPhase("read");
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, baseVersion);
     List<Runnable> requests = listRequests(candidate);

@@ -14,7 +14,7 @@ final class PhaseTimer {
   }
 
   void addField(String name, long value) {
-    fields.add(new StringBuilder(name).append('=').append(value));
+    fields.add(name + "=" + value);
   }
 
   String formatFields() {
