@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param initialDelay the upper bound of the first delay
  * @param maximumDelay the upper bound of any delay
- * @param timeout no attempt starts later than this after the first
+ * @param timeout no attempt starts later than this after the first has failed
  */
 public record RetryPolicy(
     Duration initialDelay,
@@ -39,15 +39,18 @@ public record RetryPolicy(
    * timeout passes.
    */
   public <T> T retryOn(ErrorCode retryableCode, Supplier<T> action) {
-    long startNanos = nanoClock.getAsLong();
+    Long firstFailureNanos = null;
     for (long boundNanos = initialDelay.toNanos();
         ;
         boundNanos = Math.min(2 * boundNanos, maximumDelay.toNanos())) {
       try {
         return action.get();
       } catch (StagewriteException e) {
+        if (firstFailureNanos == null) {
+          firstFailureNanos = nanoClock.getAsLong();
+        }
         if (e.getCode() != retryableCode
-            || nanoClock.getAsLong() - startNanos >= timeout.toNanos()) {
+            || nanoClock.getAsLong() - firstFailureNanos >= timeout.toNanos()) {
           throw e;
         }
         sleeper.sleep(Duration.ofNanos(random.nextLong(boundNanos / 2, boundNanos + 1)));

@@ -30,6 +30,12 @@ final class S3Call {
   /** The bytes that the store must make durable before it answers. */
   long writtenBytes;
 
+  /**
+   * Set after a broken connection, which is all that the sender of a large body sees if the store
+   * refuses the request by its headers.
+   */
+  boolean expectsContinue;
+
   /** The error statuses that give an empty result. */
   Set<Integer> expectedStatuses = Set.of();
 

@@ -1,5 +1,7 @@
 package dev.stagewrite.core.storage;
 
+import org.apache.hc.core5.http.HeaderElements;
+import org.apache.hc.core5.http.HttpHeaders;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.EndpointSelector.Candidate;
@@ -161,6 +163,9 @@ final class S3Transport implements AutoCloseable {
     try (StallTimer timer = new StallTimer(request, timeout)) {
       Payload payload = call.payload;
       if (payload != null) {
+        if (call.expectsContinue) {
+          request.addHeader(HttpHeaders.EXPECT, HeaderElements.CONTINUE);
+        }
         request.setEntity(
             new EntityTemplate(
                 payload.getSizeBytes(),
@@ -184,7 +189,7 @@ final class S3Transport implements AutoCloseable {
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
-                    entity == null ? InputStream.nullInputStream() : entity.getContent());
+                    entity == null ? InputStream.nullInputStream() : entity.getContent(), call.writtenBytes);
             try {
               if (response.getCode() / 100 == 2) {
                 return Optional.of(reader.readResponse(response, body));
@@ -209,6 +214,7 @@ final class S3Transport implements AutoCloseable {
       if (request.isCancelled()) {
         timeoutCount.incrementAndGet();
       }
+      call.expectsContinue = !request.isCancelled() && call.writtenBytes > BUFFER_BYTES;
       boolean isUntrusted =
           e instanceof SSLPeerUnverifiedException || e.getCause() instanceof CertificateException;
       throw new StagewriteException(

@@ -1,0 +1,182 @@
+package dev.stagewrite.core.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.nio.ByteBuffer;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.testing.TestTable;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+
+/** The S3 client against a local stub that answers as AWS documents, unlike the bundled store. */
+class AwsBehaviorTest {
+  private static final Location OBJECT = Location.of("bucket", "object");
+  private static final Pattern CONTENT_LENGTH = Pattern.compile("Content-Length: (\\d+)");
+
+  /** The request line and headers of each request. */
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  private volatile BiConsumer<String, PrintStream> responder;
+  private volatile boolean readsBodies = true;
+  private ServerSocket server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+    new Thread(this::serveRequests).start();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  private void serveRequests() {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        BufferedReader input =
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        String request =
+            input.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n"));
+        requests.add(request);
+        Matcher length = CONTENT_LENGTH.matcher(request);
+        long bodyBytes = readsBodies && length.find() ? Long.parseLong(length.group(1)) : 0;
+        if (input.skip(bodyBytes) == bodyBytes) {
+          responder.accept(request, new PrintStream(socket.getOutputStream(), true, UTF_8));
+        }
+      } catch (IOException | UncheckedIOException expected) {
+        // The client or the test closed the socket.
+      }
+    }
+  }
+
+  /** The body ends with the connection. */
+  private static String formatResponse(int status, String header, String body) {
+    return String.join("\r\n", "HTTP/1.1 " + status + " ", "Connection: close", header, "", body);
+  }
+
+  private S3Settings createSettings(Duration stallTimeout) {
+    AtomicInteger tokenCount = new AtomicInteger();
+    return new S3Settings(
+        List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())),
+        "us-east-1",
+        () -> AwsSessionCredentials.create("key", "secret", "token-" + tokenCount.getAndIncrement()),
+        null,
+        S3Settings.UploadChecksum.CRC32C,
+        Duration.ZERO,
+        stallTimeout,
+        Duration.ofSeconds(20),
+        1L << 30);
+  }
+
+  private S3ObjectStore createStore() {
+    return new S3ObjectStore(createSettings(Duration.ofMinutes(1)));
+  }
+
+  @Test
+  void reportsARefusalThatPrecedesTheBodyOfALargeUpload() {
+    readsBodies = false;
+    responder =
+        (request, output) ->
+            output.print(
+                formatResponse(400, "Server: stub", "<Error><Code>ExpiredToken</Code></Error>"));
+    try (S3ObjectStore store = createStore()) {
+      assertThatThrownBy(
+              () -> store.putObject(OBJECT, Payload.of(new byte[32 << 20]), WriteCondition.NONE))
+          .hasMessageContaining("ExpiredToken");
+    }
+  }
+
+  @Test
+  void waitsForACompletionThatSendsStatus200BeforeItsResult() {
+    Duration stallTimeout = Duration.ofMillis(500);
+    responder =
+        (request, output) -> {
+          output.print(formatResponse(200, "ETag: part", "<?xml version=\"1.0\"?> "));
+          if (request.startsWith("POST /bucket/object?uploads")) {
+            output.print(
+                "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+          } else if (request.startsWith("POST")) {
+            Sleeper.SYSTEM.sleep(stallTimeout.multipliedBy(2));
+            output.print(
+                " <CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
+          }
+        };
+    try (S3ObjectStore store =
+        new S3ObjectStore(createSettings(stallTimeout).withMaximumPutBytes(64 << 20))) {
+      Payload payload = Payload.of(Collections.nCopies(128, ByteBuffer.allocate(1 << 20)));
+      assertThat(store.putObject(OBJECT, payload, WriteCondition.NONE)).contains("whole");
+    }
+    assertThat(requests)
+        .filteredOn(request -> request.startsWith("POST /bucket/object?uploadId"))
+        .hasSize(1);
+  }
+
+  @Test
+  void retriesAFirstAttemptThatOutlastedTheRetryTimeout() {
+    AtomicLong nowNanos = new AtomicLong();
+    Duration timeout = Duration.ofMinutes(1);
+    RetryPolicy policy =
+        new RetryPolicy(timeout, timeout, timeout, nowNanos::get, delay -> {}, new Random(1));
+    String result =
+        policy.retryOn(
+            ErrorCode.STORE_UNAVAILABLE,
+            () -> {
+              if (nowNanos.getAndAdd(2 * timeout.toNanos()) == 0) {
+                throw TestTable.createOutage();
+              }
+              return "uploaded";
+            });
+    assertThat(result).isEqualTo("uploaded");
+  }
+
+  @Test
+  void signsEachAttemptWithCurrentCredentialsAndAnUnnormalizedKey() {
+    responder =
+        (request, output) ->
+            output.print(formatResponse(requests.size() == 1 ? 503 : 200, "ETag: 1", "content"));
+    try (S3ObjectStore store = createStore()) {
+      assertThat(store.readObject(Location.of("bucket", "a//../b +%=?#é*~"))).hasSize(7);
+    }
+    assertThat(requests.get(1))
+        .startsWith("GET /bucket/a//../b%20%2B%25%3D%3F%23%C3%A9%2A~ ")
+        .contains("token-1");
+  }
+
+  @Test
+  void namesTheRegionOfARedirect() {
+    responder =
+        (request, output) ->
+            output.print(formatResponse(301, "x-amz-bucket-region: eu-west-1", ""));
+    try (S3ObjectStore store = createStore()) {
+      assertThatThrownBy(() -> store.headObject(OBJECT))
+          .hasMessageContaining("set AWS_REGION=eu-west-1");
+    }
+    assertThat(requests).hasSize(1);
+  }
+}
