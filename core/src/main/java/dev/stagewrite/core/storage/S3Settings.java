@@ -24,7 +24,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param listingStaleness the staleness bound of a store that advertises none
  * @param stallTimeout how long the first attempt of a request may make no progress; it grows after
  *     timeouts
- * @param retryTimeout no attempt starts later than this after the first has failed; zero allows one attempt
+ * @param retryTimeout no attempt starts later than this after the first has failed; zero allows one
+ *     attempt
  * @param maximumPutBytes a larger payload is uploaded in parts of this size
  */
 public record S3Settings(

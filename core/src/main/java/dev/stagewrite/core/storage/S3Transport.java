@@ -1,7 +1,5 @@
 package dev.stagewrite.core.storage;
 
-import org.apache.hc.core5.http.HeaderElements;
-import org.apache.hc.core5.http.HttpHeaders;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.EndpointSelector.Candidate;
@@ -31,7 +29,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HeaderElements;
 import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
@@ -189,7 +189,8 @@ final class S3Transport implements AutoCloseable {
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
-                    entity == null ? InputStream.nullInputStream() : entity.getContent(), call.writtenBytes);
+                    entity == null ? InputStream.nullInputStream() : entity.getContent(),
+                    call.writtenBytes);
             try {
               if (response.getCode() / 100 == 2) {
                 return Optional.of(reader.readResponse(response, body));

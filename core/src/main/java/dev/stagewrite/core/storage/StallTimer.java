@@ -65,7 +65,10 @@ final class StallTimer implements AutoCloseable {
         System.nanoTime() + timeoutNanos * (1 + writtenBytes / SYNCED_BYTES_PER_TIMEOUT);
   }
 
-  /** Returns a view of a response body that is timed only while it waits for the store. S3 sends status 200 before it has assembled the {@code writtenBytes} of a multipart upload. */
+  /**
+   * Returns a view of a response body that is timed only while it waits for the store. S3 sends
+   * status 200 before it has assembled the {@code writtenBytes} of a multipart upload.
+   */
   InputStream monitorStream(InputStream body, long writtenBytes) {
     restartTimeout(writtenBytes);
     return new FilterInputStream(body) {

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.UncheckedIOException;
-import java.util.Collections;
-import java.nio.ByteBuffer;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.testing.TestTable;
@@ -14,11 +11,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -85,7 +85,8 @@ class AwsBehaviorTest {
     return new S3Settings(
         List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())),
         "us-east-1",
-        () -> AwsSessionCredentials.create("key", "secret", "token-" + tokenCount.getAndIncrement()),
+        () ->
+            AwsSessionCredentials.create("key", "secret", "token-" + tokenCount.getAndIncrement()),
         null,
         S3Settings.UploadChecksum.CRC32C,
         Duration.ZERO,

@@ -46,8 +46,11 @@ public final class BodyFiles {
     return path;
   }
 
-  /** Makes a synced partial file the durable copy of its body. */
+  /** Makes a synced partial file the durable copy of its body. Replaces only a damaged copy. */
   void publishFile(Path partialFile, BodyId body) throws IOException {
+    if (hasFile(body) && !unreadableBodies.contains(body)) {
+      throw new IOException("body " + body.toName() + " is already stored");
+    }
     DurableFiles.movePath(partialFile, getPath(body));
     partialFiles.remove(partialFile);
     unreadableBodies.remove(body);

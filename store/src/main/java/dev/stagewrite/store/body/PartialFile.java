@@ -40,6 +40,11 @@ final class PartialFile implements AutoCloseable {
   }
 
   void writeBytes(ByteBuffer source) throws IOException {
+    long fileSizeBytes = BlockChecksums.computeFileSize(body);
+    if (source.remaining() > fileSizeBytes - writtenBytes) {
+      throw new IOException(
+          "received more than " + fileSizeBytes + " bytes of body " + body.toName());
+    }
     int end = source.limit();
     while (source.position() < end) {
       writtenBytes += channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)));

@@ -14,11 +14,24 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Authenticates the requests of other nodes and passes them to a handler. */
 public final class PeerServer {
   static final int MAXIMUM_CHUNK_BYTES = 512 * 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  /** Four times the largest batch of log entries that Ratis sends. */
+  private static final int MAXIMUM_MESSAGE_BYTES = 16 << 20;
+
+  private static final Pattern PATH_PATTERN =
+      Pattern.compile(
+          Stream.of(Operation.values())
+              .map(Operation::name)
+              .collect(Collectors.joining("|", "/(", ")/([0-9]{1,9})/([0-9-]*)")));
 
   /** Serves authenticated requests. */
   public interface RequestHandler {
@@ -92,20 +105,51 @@ public final class PeerServer {
     String authorization =
         Objects.requireNonNullElse(request.getHeader(HttpHeaders.AUTHORIZATION), "");
     if (!MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(UTF_8))) {
-      request
-          .response()
-          .setStatusCode(403)
-          .end(
-              "peer authentication failed: all nodes need the same AWS_SECRET_ACCESS_KEY, the same order of --peers and the same protocol version")
-          .onComplete(unused -> request.connection().close());
+      refuseRequest(
+          request,
+          403,
+          "peer authentication failed: all nodes need the same AWS_SECRET_ACCESS_KEY, the same order of --peers and the same protocol version");
       return;
     }
-    Future.succeededFuture(request.path().split("/", 4))
-        .compose(
-            parts ->
-                handler.handleRequest(
-                    Operation.valueOf(parts[1]), Integer.parseInt(parts[2]), parts[3], request))
-        .onFailure(failure -> sendFailure(request, Failures.convertFailure(failure)));
+    Matcher path = PATH_PATTERN.matcher(String.valueOf(request.path()));
+    if (!path.matches()) {
+      refuseRequest(
+          request, 404, request.path() + " is not a peer operation; expected /OPERATION/GROUP/");
+      return;
+    }
+    Operation operation = Operation.valueOf(path.group(1));
+    if (operation == Operation.WRITE_BODY || checkMessageSize(request)) {
+      Future.succeededFuture(Integer.parseInt(path.group(2)))
+          .compose(
+              groupIndex -> handler.handleRequest(operation, groupIndex, path.group(3), request))
+          .onFailure(failure -> sendFailure(request, Failures.convertFailure(failure)));
+    }
+  }
+
+  /** Returns whether the message may be read into memory, and refuses it otherwise. */
+  private static boolean checkMessageSize(HttpServerRequest request) {
+    if (request.headers().contains(HttpHeaders.TRANSFER_ENCODING)) {
+      refuseRequest(request, 411, "a message needs a Content-Length");
+      return false;
+    }
+    String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+    if (length != null && Long.parseLong(length) > MAXIMUM_MESSAGE_BYTES) {
+      refuseRequest(
+          request,
+          413,
+          "the message has " + length + " bytes; the limit is " + MAXIMUM_MESSAGE_BYTES);
+      return false;
+    }
+    return true;
+  }
+
+  /** Closes the connection, so that the request's body is not read. */
+  private static void refuseRequest(HttpServerRequest request, int status, String message) {
+    request
+        .response()
+        .setStatusCode(status)
+        .end(message)
+        .onComplete(unused -> request.connection().close());
   }
 
   private static void sendFailure(HttpServerRequest request, StoreException failure) {
