@@ -6,18 +6,22 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.exchange.FetchedBucket;
 import dev.stagewrite.query.exchange.MapOutput;
 import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -119,10 +123,10 @@ public final class Batch implements AutoCloseable {
     runPhase(
         Phase.COMPUTE,
         () -> {
-          Engine engine = runner.acquireEngine();
+          BatchEngine engine = runner.acquireEngine();
           boolean hasSucceeded = false;
           try {
-            runningEngine.set(engine);
+            runningEngine.set(engine.getEngine());
             checkNotCancelled();
             runQuery(engine);
             hasSucceeded = true;
@@ -141,32 +145,71 @@ public final class Batch implements AutoCloseable {
         });
   }
 
-  private void runQuery(Engine engine) {
+  private void runQuery(BatchEngine engine) {
     PinnedInput splitInput = plan.splitInput();
-    if (splitInput != null) {
-      String rows =
-          fetchedBucket != null
-              ? fetchedBucket.renderSelect()
-              : requireNonNull(fetchedFiles).getSelectSql();
-      KeyRange keyRange = input.keyRange();
-      InputViews.createView(
-          engine,
-          splitInput,
-          plan.getColumnsRead(splitInput),
-          keyRange == null ? rows : "FROM (" + rows + ") WHERE " + keyRange.renderCondition());
+    if (splitInput == null) {
+      computeOutput(engine);
+      return;
     }
+    FetchedInput.FunctionScan scan =
+        fetchedFiles == null ? null : fetchedFiles.findFunctionScan().orElse(null);
+    if (scan == null) {
+      engine.replaceView(
+          formatView(
+              splitInput,
+              fetchedBucket != null
+                  ? fetchedBucket.renderSelect()
+                  : requireNonNull(fetchedFiles).getSelectSql()));
+      computeOutput(engine);
+    } else {
+      List<RowFilter> filters = new ArrayList<>(scan.filters());
+      splitInput.columns().forEach(column -> addKeyFilters(column, filters));
+      engine.runWithScan(
+          formatView(splitInput, scan.selectSql()),
+          scan.file(),
+          filters,
+          () -> computeOutput(engine));
+    }
+  }
+
+  private String formatView(PinnedInput splitInput, String rowsSql) {
+    KeyRange keyRange = input.keyRange();
+    return InputViews.formatView(
+        splitInput,
+        plan.getColumnsRead(splitInput),
+        keyRange == null ? rowsSql : "FROM (" + rowsSql + ") WHERE " + keyRange.renderCondition());
+  }
+
+  /** Adds the bounds of the key range if it is one of {@code column}. NULL is left to the view. */
+  private void addKeyFilters(Column column, List<RowFilter> filters) {
+    KeyRange keyRange = input.keyRange();
+    if (keyRange == null || !keyRange.column().equals(column.name())) {
+      return;
+    }
+    if (keyRange.lowerBound() != null) {
+      filters.add(
+          new RowFilter(
+              column, Operator.GE, List.of(BigDecimal.valueOf(keyRange.lowerBound())), true));
+    }
+    if (keyRange.upperBound() != null) {
+      filters.add(
+          new RowFilter(
+              column, Operator.LT, List.of(BigDecimal.valueOf(keyRange.upperBound())), true));
+    }
+  }
+
+  private void computeOutput(BatchEngine engine) {
     if (bucket < 0) {
       mapOutput =
           MapOutput.computeOutput(
-              engine,
+              engine.getEngine(),
               runner.getScratchSpace(),
               requireNonNull(plan.exchange()),
-              requireNonNull(splitInput));
+              requireNonNull(plan.splitInput()));
       outputSizeBytes.set(mapOutput.getSizeBytes());
     } else {
       ResultWriter.encodeResult(
-          engine,
-          plan.sql(),
+          engine.prepareQuery(plan.sql()),
           runner.getJob().getSpec(),
           plan.targetFileSizeBytes(),
           this::addResultFile);

@@ -37,7 +37,7 @@ public final class BatchRunner implements AutoCloseable {
   private final InputFetcher fetcher;
   private final MapIndex mapIndex;
   private final ScratchSpace scratchSpace;
-  private final Deque<Engine> idleEngines = new ConcurrentLinkedDeque<>();
+  private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
   private final List<FetchedInput> smallInputs = new ArrayList<>();
 
   /**
@@ -138,8 +138,8 @@ public final class BatchRunner implements AutoCloseable {
   }
 
   /** Returns an engine in which the small inputs are visible. The caller releases or closes it. */
-  Engine acquireEngine() {
-    Engine idleEngine = idleEngines.poll();
+  BatchEngine acquireEngine() {
+    BatchEngine idleEngine = idleEngines.poll();
     if (idleEngine != null) {
       return idleEngine;
     }
@@ -148,24 +148,25 @@ public final class BatchRunner implements AutoCloseable {
       List<FetchedInput> fetchedInputs = fetchSmallInputs();
       for (int index = 0; index < fetchedInputs.size(); index++) {
         PinnedInput input = plan.smallInputs().get(index);
-        InputViews.createView(
-            engine, input, plan.getColumnsRead(input), fetchedInputs.get(index).getSelectSql());
+        engine.execute(
+            InputViews.formatView(
+                input, plan.getColumnsRead(input), fetchedInputs.get(index).getSelectSql()));
       }
-      return engine;
+      return new BatchEngine(engine);
     } catch (RuntimeException e) {
       engine.close();
       throw e;
     }
   }
 
-  void releaseEngine(Engine engine) {
+  void releaseEngine(BatchEngine engine) {
     idleEngines.push(engine);
   }
 
   void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
       try (scratchSpace) {
-        idleEngines.forEach(Engine::close);
+        idleEngines.forEach(BatchEngine::close);
         smallInputs.forEach(FetchedInput::close);
       }
     }

@@ -1,7 +1,6 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
@@ -31,25 +30,23 @@ final class InputViews {
   }
 
   /**
-   * Creates or replaces a view of the rows of {@code rowsSql} with all columns of {@code input}.
-   * Those outside {@code columnsRead} are NULL: the analyzer and DuckDB's optimizer both found them
-   * unused.
+   * Returns a statement that creates or replaces a view of the rows of {@code rowsSql} with all
+   * columns of {@code input}. Those outside {@code columnsRead} are NULL: the analyzer and DuckDB's
+   * optimizer both found them unused.
    */
-  static void createView(
-      Engine engine, PinnedInput input, Set<String> columnsRead, String rowsSql) {
+  static String formatView(PinnedInput input, Set<String> columnsRead, String rowsSql) {
     StringJoiner columns = new StringJoiner(", ");
     for (Column column : input.columns()) {
       columns.add(
           (columnsRead.contains(column.name()) ? "" : "CAST(NULL AS " + column.type() + ") AS ")
               + Sql.quoteIdentifier(column.name()));
     }
-    engine.execute(
-        "CREATE OR REPLACE VIEW "
-            + Sql.quoteIdentifier(input.name())
-            + " AS SELECT "
-            + columns
-            + " FROM ("
-            + rowsSql
-            + ")");
+    return "CREATE OR REPLACE VIEW "
+        + Sql.quoteIdentifier(input.name())
+        + " AS SELECT "
+        + columns
+        + " FROM ("
+        + rowsSql
+        + ")";
   }
 }

@@ -4,7 +4,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.input.scan.RowFilter;
+import dev.stagewrite.query.input.scan.ScanFile;
+import dev.stagewrite.query.input.scan.ScanFunction;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -29,7 +33,14 @@ public final class FetchedInput implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** The files that have one schema. */
-  private record Scan(String selectList, List<Path> paths) {}
+  private record Scan(String selectList, List<Path> paths, List<CopiedRowGroup> rowGroups) {}
+
+  /**
+   * The input as the scan function reads it.
+   *
+   * @param selectSql a SELECT of the same columns as {@link #getSelectSql}
+   */
+  public record FunctionScan(String selectSql, ScanFile file, List<RowFilter> filters) {}
 
   FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
     this.fetcher = fetcher;
@@ -37,12 +48,45 @@ public final class FetchedInput implements AutoCloseable {
     this.columnNames = columnNames;
   }
 
-  void addFile(String selectList, List<SchemaElement> schema, ScratchFile file) {
+  void addFile(
+      String selectList,
+      List<SchemaElement> schema,
+      List<CopiedRowGroup> rowGroups,
+      ScratchFile file) {
     files.add(file);
-    scans
-        .computeIfAbsent(schema, key -> new Scan(selectList, new ArrayList<>()))
-        .paths()
-        .add(file.getPath());
+    Scan scan =
+        scans.computeIfAbsent(
+            schema, key -> new Scan(selectList, new ArrayList<>(), new ArrayList<>()));
+    scan.paths().add(file.getPath());
+    scan.rowGroups().addAll(rowGroups);
+  }
+
+  /**
+   * Returns a faster way to read the input, if it is one local file that the scan function
+   * supports.
+   */
+  public Optional<FunctionScan> findFunctionScan() {
+    if (files.size() != 1) {
+      return Optional.empty();
+    }
+    Map.Entry<List<SchemaElement>, Scan> entry = scans.entrySet().iterator().next();
+    Scan scan = entry.getValue();
+    String selectSql =
+        addPlaceholders("SELECT " + scan.selectList() + " FROM " + ScanFunction.CALL_SQL);
+    return ScanFile.indexPages(scan.paths().get(0), entry.getKey(), scan.rowGroups())
+        .map(file -> new FunctionScan(selectSql, file, listRowFilters()));
+  }
+
+  private List<RowFilter> listRowFilters() {
+    return RangeFilter.parseFilters(input.filters(), input.columns()).stream()
+        .map(
+            filter ->
+                new RowFilter(
+                    filter.column(),
+                    filter.operator(),
+                    filter.values(),
+                    filter.operator() == InputFilter.Operator.IS_NULL))
+        .toList();
   }
 
   /**
@@ -56,15 +100,19 @@ public final class FetchedInput implements AutoCloseable {
     if (scans.isEmpty()) {
       return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
     }
+    return addPlaceholders(formatScans());
+  }
+
+  private String addPlaceholders(String fetchedSql) {
     return input.columns().stream().allMatch(column -> columnNames.contains(column.name()))
-        ? formatScans()
+        ? fetchedSql
         : formatSelect(
                 column ->
                     columnNames.contains(column.name())
                         ? Sql.quoteIdentifier(column.name())
                         : formatPlaceholder(column))
             + " FROM ("
-            + formatScans()
+            + fetchedSql
             + ")";
   }
 

@@ -100,10 +100,12 @@ public final class InputFetcher {
                         .computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>())
                         .add(selection));
         for (List<FileSelection> selections : selectionsBySchema.values()) {
+          ParquetAssembler assembler = new ParquetAssembler(selections);
           fetched.addFile(
               selector.formatSelectList(selections.get(0)),
               selections.get(0).getSchema(),
-              writeFile(new ParquetAssembler(selections)));
+              assembler.getRowGroups(),
+              writeFile(assembler));
         }
       }
       return fetched;

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.output;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.NativeFunction;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeFunction;
 import java.nio.ByteBuffer;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -11,8 +12,11 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.duckdb.DuckDBPreparedStatement;
 
-/** A prepared query whose result is read as DuckDB's native chunks, without materializing it. */
-final class ResultStream implements AutoCloseable {
+/**
+ * A prepared query whose result is read as DuckDB's native chunks, without materializing it. It can
+ * run again until it fails.
+ */
+public final class ResultStream implements AutoCloseable {
   private final DuckDBPreparedStatement statement;
 
   /** Receives the chunks of a result. */
@@ -22,7 +26,8 @@ final class ResultStream implements AutoCloseable {
     void acceptChunk(IntFunction<ByteBuffer> vectors, int rowCount);
   }
 
-  ResultStream(Engine engine, String sql) {
+  /** Prepares {@code sql}. */
+  public ResultStream(Engine engine, String sql) {
     try {
       statement = engine.getConnection().prepare(sql);
     } catch (SQLException e) {

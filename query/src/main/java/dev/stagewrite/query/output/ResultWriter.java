@@ -81,10 +81,30 @@ public final class ResultWriter {
     encodeResult(engine, sql, spec, targetFileSizeBytes, MEMORY_LIMIT_BYTES, sink);
   }
 
+  /** Runs a prepared query, and encodes its result. */
+  public static void encodeResult(
+      ResultStream result,
+      PartitionSpec spec,
+      long targetFileSizeBytes,
+      Consumer<EncodedFile> sink) {
+    encodeResult(result, spec, targetFileSizeBytes, MEMORY_LIMIT_BYTES, sink);
+  }
+
   /** Encodes within this writer's share of {@code memoryLimitBytes}. */
   static void encodeResult(
       Engine engine,
       String sql,
+      PartitionSpec spec,
+      long targetFileSizeBytes,
+      long memoryLimitBytes,
+      Consumer<EncodedFile> sink) {
+    try (ResultStream result = new ResultStream(engine, sql)) {
+      encodeResult(result, spec, targetFileSizeBytes, memoryLimitBytes, sink);
+    }
+  }
+
+  private static void encodeResult(
+      ResultStream result,
       PartitionSpec spec,
       long targetFileSizeBytes,
       long memoryLimitBytes,
@@ -94,8 +114,7 @@ public final class ResultWriter {
           "The target file size is %d bytes; expected a positive size", targetFileSizeBytes);
     }
     WRITER_COUNT.incrementAndGet();
-    try (ResultStream result = new ResultStream(engine, sql);
-        PageScratch scratch = PageScratch.acquireScratch()) {
+    try (PageScratch scratch = PageScratch.acquireScratch()) {
       ResultWriter writer =
           new ResultWriter(
               spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.output;
 
+import dev.stagewrite.query.engine.NativeFunction;
 import java.util.Arrays;
 
 /**

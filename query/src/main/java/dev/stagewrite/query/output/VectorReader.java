@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.NativeFunction;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -34,6 +34,7 @@ public final class ParquetAssembler {
 
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<CopiedChunk> chunks = new ArrayList<>();
+  private final List<CopiedRowGroup> copiedRowGroups = new ArrayList<>();
   private final ByteArrayOutputStream constantChunks = new ByteArrayOutputStream();
   private final long constantsOffset;
   private final byte[] footer;
@@ -49,20 +50,22 @@ public final class ParquetAssembler {
   public ParquetAssembler(List<FileSelection> selections) throws IOException {
     selections.forEach(this::planTransfers);
     constantsOffset = nextOffset;
-    List<RowGroup> rowGroups = new ArrayList<>();
+
     for (FileSelection selection : selections) {
       for (RowGroup rowGroup : selection.rowGroups()) {
         List<ColumnMetaData> columns = listColumns(selection, rowGroup);
         for (ConstantColumn constant : selection.constants()) {
           columns.add(constant.writeChunk(rowGroup.getNum_rows(), constantChunks, constantsOffset));
         }
-        rowGroups.add(
+        RowGroup copy =
             new RowGroup(
                 columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
                 columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(),
-                rowGroup.getNum_rows()));
+                rowGroup.getNum_rows());
+        copiedRowGroups.add(new CopiedRowGroup(selection.footer().getLocation(), copy));
       }
     }
+    List<RowGroup> rowGroups = copiedRowGroups.stream().map(CopiedRowGroup::metadata).toList();
     footer =
         encodeFooter(
             new FileMetaData(
@@ -148,6 +151,10 @@ public final class ParquetAssembler {
     if (column.getType() == Type.FLOAT || column.getType() == Type.DOUBLE) {
       column.unsetStatistics();
     }
+  }
+
+  public List<CopiedRowGroup> getRowGroups() {
+    return copiedRowGroups;
   }
 
   /** Returns the minimum size of the file. */

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,11 +20,10 @@ import org.duckdb.DuckDBChunkedResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The functions of DuckDB's C API that read a result. The JDBC driver binds them, but its public
- * chunk reader has no bulk access, no nested types and no report of a failure in mid-stream. This
- * is the only class that depends on the driver's internals.
+ * The functions of DuckDB's C API that read and fill vectors. The JDBC driver binds them, but its
+ * public classes have no bulk access, no nested types and no report of a failure in mid-stream.
  */
-enum NativeFunction {
+public enum NativeFunction {
   FETCH_CHUNK,
   RESULT_ERROR,
   DESTROY_DATA_CHUNK,
@@ -32,6 +31,9 @@ enum NativeFunction {
   DATA_CHUNK_GET_VECTOR,
   VECTOR_GET_DATA,
   VECTOR_GET_VALIDITY,
+  VECTOR_SIZE,
+  VECTOR_ENSURE_VALIDITY_WRITABLE,
+  VECTOR_ASSIGN_STRING_ELEMENT_LEN,
   VECTOR_GET_COLUMN_TYPE,
   DESTROY_LOGICAL_TYPE,
   LIST_VECTOR_GET_CHILD,
@@ -72,7 +74,7 @@ enum NativeFunction {
   private final String functionName = "duckdb_" + name().toLowerCase(Locale.ROOT);
 
   /** Calls the function, and returns null for a null pointer or a void function. */
-  @Nullable Object call(Object... arguments) {
+  public @Nullable Object call(Object... arguments) {
     try {
       return requireNonNull(METHODS.get(functionName), functionName).invoke(null, arguments);
     } catch (ReflectiveOperationException e) {
@@ -81,16 +83,19 @@ enum NativeFunction {
     }
   }
 
-  long callForLong(Object... arguments) {
+  /** Calls a function that returns a number. */
+  public long callForLong(Object... arguments) {
     return (Long) requireNonNull(call(arguments), functionName);
   }
 
-  ByteBuffer callForBuffer(Object... arguments) {
+  /** Calls a function that returns a pointer other than null. */
+  public ByteBuffer callForBuffer(Object... arguments) {
     return ((ByteBuffer) requireNonNull(call(arguments), functionName))
         .order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static ByteBuffer getResultPointer(DuckDBChunkedResult result) {
+  /** Returns the C API's handle of a result. */
+  public static ByteBuffer getResultPointer(DuckDBChunkedResult result) {
     try {
       return (ByteBuffer) RESULT_POINTER.get(result);
     } catch (IllegalAccessException e) {
@@ -99,7 +104,7 @@ enum NativeFunction {
   }
 
   /** Copies {@code length} bytes of a string that DuckDB stores outside its vector. */
-  static void copyMemory(long address, byte[] target, int offset, int length) {
+  public static void copyMemory(long address, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, target.length);
     try {
       COPY_MEMORY.invokeExact(address, (Object) target, BYTE_ARRAY_OFFSET + offset, (long) length);

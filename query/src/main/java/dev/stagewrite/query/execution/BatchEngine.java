@@ -1,0 +1,73 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.input.scan.RowFilter;
+import dev.stagewrite.query.input.scan.ScanFile;
+import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.output.ResultStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engine that runs one batch of a job after another. Batches that the scan function reads share
+ * the split input's view and the prepared query, for as long as their files are alike.
+ */
+final class BatchEngine implements AutoCloseable {
+  private final Engine engine;
+  private @Nullable ScanFunction scanFunction;
+  private @Nullable ScanView scanView;
+  private @Nullable ResultStream query;
+
+  /** The statement that created the current view, and the file that it was bound to. */
+  private record ScanView(String sql, ScanFile file) {}
+
+  BatchEngine(Engine engine) {
+    this.engine = engine;
+  }
+
+  Engine getEngine() {
+    return engine;
+  }
+
+  /** Runs {@code viewSql}, and discards the prepared query, whose plan depends on the old view. */
+  void replaceView(String viewSql) {
+    scanView = null;
+    if (query != null) {
+      query.close();
+      query = null;
+    }
+    engine.execute(viewSql);
+  }
+
+  /** Runs {@code statements} with a view, which {@code viewSql} creates, of the scan function. */
+  void runWithScan(String viewSql, ScanFile file, List<RowFilter> filters, Runnable statements) {
+    if (scanFunction == null) {
+      scanFunction = new ScanFunction(engine);
+    }
+    scanFunction.runWithFile(
+        file,
+        filters,
+        () -> {
+          if (scanView == null
+              || !scanView.sql().equals(viewSql)
+              || !ScanFunction.canSharePlan(scanView.file(), file)) {
+            replaceView(viewSql);
+            scanView = new ScanView(viewSql, file);
+          }
+          statements.run();
+        });
+  }
+
+  /** Returns the prepared query. {@code sql} must be the same in every call. */
+  ResultStream prepareQuery(String sql) {
+    if (query == null) {
+      query = new ResultStream(engine, sql);
+    }
+    return query;
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}

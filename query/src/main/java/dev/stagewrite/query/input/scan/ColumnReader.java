@@ -1,0 +1,259 @@
+package dev.stagewrite.query.input.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one column in blocks of rows, each within one page. A block is a set of {@link Values},
+ * and for each row an index into them. A page from which no block is loaded is never decompressed.
+ */
+final class ColumnReader implements AutoCloseable {
+  private final ScanColumn column;
+  private final List<Page> pages;
+  private final List<ValueMatcher> matchers;
+  private final PageInput input;
+  private final PageInput levelInput;
+  private final PageInput dictionaryInput;
+  private final Values blockValues;
+  private final Values dictionary;
+  private final int[] ids;
+  private final int[] levels;
+
+  private int pageIndex;
+  private int openPageIndex = -1;
+  private long dictionaryOffset = -1;
+  private long nextRow;
+  private @Nullable HybridDecoder levelDecoder;
+  private @Nullable HybridDecoder idDecoder;
+  private @Nullable ValueDecoder valueDecoder;
+  private boolean isDictionaryBlock;
+  private int[] indexes = ScanCursor.ALL_ROWS;
+  private boolean hasNulls;
+
+  /** For each of the block's values, 1 if it passes the filters and otherwise 0. */
+  private byte[] matches = new byte[0];
+
+  private boolean hasDictionaryMatches;
+
+  ColumnReader(FileChannel channel, ScanFile file, int columnIndex, List<RowFilter> filters) {
+    column = file.getColumns().get(columnIndex);
+    pages = file.getPages(columnIndex);
+    matchers =
+        filters.stream().flatMap(filter -> ValueMatcher.of(filter, column).stream()).toList();
+    input = new PageInput(channel);
+    levelInput = new PageInput(channel);
+    dictionaryInput = new PageInput(channel);
+    blockValues = new Values(column);
+    dictionary = new Values(column);
+    ids = new int[(int) Math.min(ScanCursor.BLOCK_ROW_COUNT, file.getRowCount())];
+    levels = new int[ids.length];
+  }
+
+  ScanColumn getColumn() {
+    return column;
+  }
+
+  boolean hasFilters() {
+    return !matchers.isEmpty();
+  }
+
+  Values getValues() {
+    return isDictionaryBlock ? dictionary : blockValues;
+  }
+
+  int[] getIndexes() {
+    return indexes;
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
+  /** Moves forward to the page that holds {@code row}, and returns the row at which it ends. */
+  long seekPage(long row) {
+    while (pages.get(pageIndex).getEndRow() <= row) {
+      pageIndex++;
+    }
+    return pages.get(pageIndex).getEndRow();
+  }
+
+  /** Decodes rows of the page that {@link #seekPage} found. */
+  void loadBlock(long firstRow, int rowCount) throws IOException {
+    if (openPageIndex != pageIndex) {
+      openPage();
+    }
+    while (nextRow < firstRow + rowCount) {
+      decodeRows(nextRow < firstRow ? (int) Math.min(ids.length, firstRow - nextRow) : rowCount);
+    }
+  }
+
+  private void openPage() throws IOException {
+    finishPage();
+    openPageIndex = pageIndex;
+    Page page = pages.get(pageIndex);
+    nextRow = page.firstRow();
+    if (page.isVersion2()) {
+      DataPageHeaderV2 header = page.header().getData_page_header_v2();
+      int levelBytes = header.getDefinition_levels_byte_length();
+      levelInput.openRange(
+          page.bodyOffset(), levelBytes, levelBytes, CompressionCodec.UNCOMPRESSED);
+      openBody(
+          input,
+          page,
+          levelBytes,
+          header.isIs_compressed() ? page.codec() : CompressionCodec.UNCOMPRESSED);
+    } else {
+      openBody(input, page, 0, page.codec());
+      if (column.isOptional()) {
+        levelInput.openCopy(input, input.readInteger(4));
+      }
+    }
+    levelDecoder = column.isOptional() ? new HybridDecoder(levelInput, 1) : null;
+    idDecoder = null;
+    valueDecoder = null;
+  }
+
+  private static void openBody(PageInput input, Page page, int skippedBytes, CompressionCodec codec)
+      throws IOException {
+    PageHeader header = page.header();
+    input.openRange(
+        page.bodyOffset() + skippedBytes,
+        header.getCompressed_page_size() - skippedBytes,
+        header.getUncompressed_page_size() - skippedBytes,
+        codec);
+  }
+
+  /** Runs at the first value of a page, since a page of NULLs may lack the encoding's header. */
+  private void openValues() throws IOException {
+    Page page = pages.get(openPageIndex);
+    if (!page.isDictionaryEncoded()) {
+      valueDecoder = ValueDecoder.of(column, page, input);
+      return;
+    }
+    idDecoder = new HybridDecoder(input, input.readInteger(1));
+    Page dictionaryPage = requireNonNull(page.dictionary());
+    if (dictionaryOffset != dictionaryPage.bodyOffset()) {
+      dictionaryOffset = dictionaryPage.bodyOffset();
+      hasDictionaryMatches = false;
+      openBody(dictionaryInput, dictionaryPage, 0, page.codec());
+      dictionaryInput.requireBytes(dictionaryInput.countRemainingBytes());
+      new PlainDecoder(column, dictionaryInput)
+          .readValues(
+              dictionary, dictionaryPage.header().getDictionary_page_header().getNum_values());
+    }
+  }
+
+  private void decodeRows(int rowCount) throws IOException {
+    nextRow += rowCount;
+    input.discardConsumedBytes();
+    int valueCount = rowCount;
+    if (levelDecoder != null && !levelDecoder.skipRun(1, rowCount)) {
+      levelDecoder.readValues(levels, rowCount);
+      checkRange(levels, rowCount, 1, "definition level");
+      valueCount = sumLevels(rowCount);
+    }
+    if (valueCount > 0 && idDecoder == null && valueDecoder == null) {
+      openValues();
+    }
+    isDictionaryBlock = idDecoder != null;
+    if (idDecoder != null) {
+      idDecoder.readValues(ids, valueCount);
+      checkRange(ids, valueCount, dictionary.getCount() - 1, "dictionary id");
+    } else if (valueDecoder != null) {
+      valueDecoder.readValues(blockValues, valueCount);
+    } else {
+      blockValues.resetValues(0);
+    }
+    indexes = isDictionaryBlock ? ids : ScanCursor.ALL_ROWS;
+    hasNulls = valueCount < rowCount;
+    if (hasNulls) {
+      insertNulls(rowCount);
+    }
+  }
+
+  private static void checkRange(int[] numbers, int count, int maximum, String description)
+      throws IOException {
+    int signs = 0;
+    for (int index = 0; index < count; index++) {
+      signs |= numbers[index] | (maximum - numbers[index]);
+    }
+    if (signs < 0) {
+      throw new IOException("a " + description + " is above " + maximum);
+    }
+  }
+
+  private int sumLevels(int rowCount) {
+    int sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum += levels[row];
+    }
+    return sum;
+  }
+
+  /** Replaces each definition level by the index of the row's value. */
+  private void insertNulls(int rowCount) {
+    int[] valueIndexes = indexes;
+    int nullIndex = getValues().getCount();
+    for (int row = 0, position = 0; row < rowCount; row++) {
+      int level = levels[row];
+      levels[row] = nullIndex + ((valueIndexes[position] - nullIndex) & -level);
+      position += level;
+    }
+    indexes = levels;
+  }
+
+  /**
+   * Copies those of {@code rows} that pass the filters to {@code target}, and returns their count.
+   */
+  int filterRows(int[] rows, int count, int[] target) {
+    if (!isDictionaryBlock || !hasDictionaryMatches) {
+      Values values = getValues();
+      if (matches.length <= values.getCount()) {
+        matches = new byte[values.getCount() + 1];
+      }
+      Arrays.fill(matches, 0, values.getCount() + 1, (byte) 1);
+      matchers.forEach(matcher -> matcher.clearFailures(values, isDictionaryBlock, matches));
+      hasDictionaryMatches = isDictionaryBlock;
+    }
+    return selectRows(rows, count, indexes, matches, target);
+  }
+
+  private static int selectRows(
+      int[] rows, int count, int[] indexes, byte[] matches, int[] target) {
+    int selectedCount = 0;
+    for (int position = 0; position < count; position++) {
+      int row = rows[position];
+      target[selectedCount] = row;
+      selectedCount += matches[indexes[row]];
+    }
+    return selectedCount;
+  }
+
+  /** Checks the unread part of the open page. */
+  void finishPage() throws IOException {
+    input.finishPage();
+  }
+
+  /** Returns the error for a failure to decode the open page. */
+  StagewriteException createCorruptException(Exception cause) {
+    return ParquetFooter.createCorruptException(
+        pages.get(openPageIndex).source(),
+        new IOException("in column '" + column.getName() + "', " + cause.getMessage(), cause));
+  }
+
+  @Override
+  public void close() {
+    input.close();
+    dictionaryInput.close();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.stagewrite.query.input.scan;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Decodes the plain encoding of every type but BOOLEAN. */
+final class PlainDecoder implements ValueDecoder {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+  private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+
+  private final ScanColumn column;
+  private final PageInput input;
+
+  PlainDecoder(ScanColumn column, PageInput input) {
+    this.column = column;
+    this.input = input;
+  }
+
+  @Override
+  public void readValues(Values target, int count) throws IOException {
+    int storedBytes = column.getStoredBytes();
+    input.requireBytes((long) count * storedBytes);
+    long[] words = target.resetValues(count);
+    if (column.isString()) {
+      readStrings(words, count);
+      target.setStringBytes(input.getBytes());
+      return;
+    }
+    int offset = input.consumeBytes((long) count * storedBytes);
+    byte[] bytes = input.getBytes();
+    switch (column.element().getType()) {
+      case INT32, FLOAT -> readIntegers(bytes, offset, words, count);
+      case INT96 -> readInt96Timestamps(bytes, offset, words, count);
+      case FIXED_LEN_BYTE_ARRAY -> readDecimals(bytes, offset, words, count);
+      default ->
+          ByteBuffer.wrap(bytes, offset, 8 * count)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .asLongBuffer()
+              .get(words, 0, count);
+    }
+    if (column.isInMilliseconds()) {
+      convertMilliseconds(words, count);
+    }
+  }
+
+  private static void readIntegers(byte[] bytes, int offset, long[] words, int count) {
+    for (int index = 0; index < count; index++) {
+      words[index] = (int) PageInput.getLong(bytes, offset + 4 * index);
+    }
+  }
+
+  private void readStrings(long[] words, int count) throws IOException {
+    for (int index = 0; index < count; index = readLoadedStrings(words, index, count)) {
+      input.requireBytes(4);
+      input.requireBytes(
+          4 + (PageInput.getLong(input.getBytes(), input.getPosition()) & 0xffffffffL));
+    }
+  }
+
+  /** Returns the index of the first string that is not completely in the input's buffer. */
+  private int readLoadedStrings(long[] words, int start, int count) {
+    byte[] bytes = input.getBytes();
+    int offset = input.getPosition();
+    int lastOffset = input.getLimit() - 4;
+    int index = start;
+    for (; index < count; index++) {
+      int length = (int) PageInput.getLong(bytes, offset);
+      if (length < 0 || length > lastOffset - offset) {
+        break;
+      }
+      Values.setString(words, index, bytes, offset + 4, length);
+      offset += 4 + length;
+    }
+    input.setPosition(offset);
+    return index;
+  }
+
+  private static void readInt96Timestamps(byte[] bytes, int offset, long[] words, int count) {
+    for (int index = 0; index < count; index++) {
+      long nanoseconds = PageInput.getLong(bytes, offset + 12 * index);
+      long day = (PageInput.getLong(bytes, offset + 12 * index + 4) >>> 32) - JULIAN_DAY_OF_EPOCH;
+      words[index] =
+          Math.addExact(Math.multiplyExact(day, MICROSECONDS_PER_DAY), nanoseconds / 1000);
+    }
+  }
+
+  /** Converts to microseconds, except for the two values that DuckDB reads as infinite. */
+  static void convertMilliseconds(long[] words, int count) {
+    for (int index = 0; index < count; index++) {
+      if (words[index] != Long.MAX_VALUE && words[index] != -Long.MAX_VALUE) {
+        words[index] = Math.multiplyExact(words[index], 1000);
+      }
+    }
+  }
+
+  /** Reads big-endian two's complement numbers of 1 to 16 bytes. */
+  private void readDecimals(byte[] bytes, int firstOffset, long[] words, int count)
+      throws IOException {
+    int length = column.getStoredBytes();
+    boolean isWide = column.getVectorBytes() == 16;
+    int unusedBits = Long.SIZE - 8 * column.getVectorBytes();
+    for (int index = 0, offset = firstOffset; index < count; index++, offset += length) {
+      long head = Long.reverseBytes(PageInput.getLong(bytes, offset)) >> (8 * (-length & 7));
+      long low =
+          length <= 8 ? head : Long.reverseBytes(PageInput.getLong(bytes, offset + length - 8));
+      long high = length <= 8 ? head >> 63 : head;
+      if (isWide) {
+        words[2 * index] = low;
+        words[2 * index + 1] = high;
+      } else if (high == low >> 63 && low == low << unusedBits >> unusedBits) {
+        words[index] = low;
+      } else {
+        throw new IOException("a value is out of range for " + column.formatSqlType());
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.stagewrite.query.input.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBTableFunctionBindInfo;
+import org.duckdb.DuckDBTableFunctionInitInfo;
+import org.duckdb.StagewriteTableFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The table function through which a single-threaded engine reads one file after another. */
+public final class ScanFunction {
+  private static final String NAME = "stagewrite_scan";
+
+  /** The SQL that returns the rows of the current file. */
+  public static final String CALL_SQL = NAME + "()";
+
+  private final List<ScanCursor> cursors = new ArrayList<>();
+  private @Nullable ScanFile file;
+  private List<RowFilter> filters = List.of();
+
+  /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
+  private @Nullable StagewriteException failure;
+
+  /** Registers the function in {@code engine}. */
+  public ScanFunction(Engine engine) {
+    try {
+      new Callbacks().registerFunction(engine.getConnection(), NAME, ScanCursor.class);
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    }
+  }
+
+  /**
+   * Returns whether a query that was planned for one file suits another: they have the same
+   * columns, and row counts within a factor of two.
+   */
+  public static boolean canSharePlan(ScanFile left, ScanFile right) {
+    return left.getColumns().equals(right.getColumns())
+        && left.getRowCount() <= 2 * right.getRowCount()
+        && right.getRowCount() <= 2 * left.getRowCount();
+  }
+
+  /**
+   * Runs {@code statements}, in which the function returns the rows of {@code scannedFile} in their
+   * order, without some or all of those that fail one of {@code rowFilters}.
+   */
+  public void runWithFile(ScanFile scannedFile, List<RowFilter> rowFilters, Runnable statements) {
+    file = scannedFile;
+    filters = rowFilters;
+    failure = null;
+    try {
+      statements.run();
+    } catch (StagewriteException e) {
+      throw failure == null ? e : failure;
+    } finally {
+      file = null;
+      closeCursors();
+    }
+  }
+
+  private void closeCursors() {
+    try {
+      while (!cursors.isEmpty()) {
+        cursors.remove(0).close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T recordFailure(Callable<T> callback) {
+    try {
+      return callback.call();
+    } catch (Exception | OutOfMemoryError e) {
+      failure =
+          e instanceof StagewriteException known
+              ? known
+              : new StagewriteException(ErrorCode.FAILURE, "Cannot scan the input: " + e, e);
+      throw failure;
+    }
+  }
+
+  private final class Callbacks implements StagewriteTableFunction<List<ScanColumn>, ScanCursor> {
+    @Override
+    public List<ScanColumn> bind(DuckDBTableFunctionBindInfo info) throws SQLException {
+      ScanFile boundFile = requireNonNull(file);
+      for (ScanColumn column : boundFile.getColumns()) {
+        try (DuckDBLogicalType type = column.createLogicalType()) {
+          info.addResultColumn(column.getName(), type);
+        }
+      }
+      info.setCardinality(boundFile.getRowCount(), false);
+      return boundFile.getColumns();
+    }
+
+    @Override
+    public ScanCursor init(DuckDBTableFunctionInitInfo info) {
+      return recordFailure(
+          () -> {
+            ScanFile scannedFile = requireNonNull(file);
+            if (!scannedFile.getColumns().equals(info.getBindData())) {
+              throw new IllegalStateException("The query was prepared for other columns");
+            }
+            ScanCursor cursor =
+                new ScanCursor(
+                    scannedFile, filters, (int) NativeFunction.VECTOR_SIZE.callForLong());
+            cursors.add(cursor);
+            return cursor;
+          });
+    }
+
+    @Override
+    public int fillChunk(ScanCursor cursor, ByteBuffer chunk) {
+      return recordFailure(
+          () ->
+              cursor.readChunk(
+                  index ->
+                      NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index)));
+    }
+  }
+}
