@@ -30,7 +30,15 @@ public final class ScratchSpace implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScratchSpace.class);
   private static final String PREFIX = "stagewrite-scratch-";
   private static final String LOCK_SUFFIX = ".lock";
-  private static final String PROCESS_NAME = PREFIX + UUID.randomUUID();
+  
+
+/**
+ * Shared by all class loaders of the process. They must not probe each other's lock files, because
+ * closing any descriptor of a file releases the process's lock on it.
+ */
+private static final String PROCESS_PREFIX = PREFIX + System.getProperties().computeIfAbsent("stagewrite.process.id", key -> UUID.randomUUID().toString());
+
+private static final String DIRECTORY_NAME = PROCESS_PREFIX + "-" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   private static final String INPUT_DIRECTORY_NAME = "inputs";
   private static final Path MEMORY_ROOT = Path.of("/dev/shm");
   private static final Map<Path, ScratchSpace> OPEN_SPACES = new HashMap<>();
@@ -53,7 +61,7 @@ public final class ScratchSpace implements AutoCloseable {
       try {
         Path realRoot =
             (Files.isDirectory(root) ? root : Files.createDirectories(root)).toRealPath();
-        Path directory = realRoot.resolve(PROCESS_NAME);
+        Path directory = realRoot.resolve(DIRECTORY_NAME);
         ScratchSpace space = OPEN_SPACES.get(directory);
         if (space == null) {
           deleteAbandonedDirectories(realRoot);
@@ -83,7 +91,7 @@ public final class ScratchSpace implements AutoCloseable {
   /** Returns the directories in which fetched inputs may lie, on this root and in memory. */
   List<Path> listInputDirectories() {
     return Stream.concat(
-            Stream.of(directory), findMemoryRoot().map(root -> root.resolve(PROCESS_NAME)).stream())
+            Stream.of(directory), findMemoryRoot().map(root -> root.resolve(DIRECTORY_NAME)).stream())
         .map(parent -> parent.resolve(INPUT_DIRECTORY_NAME))
         .toList();
   }
@@ -136,7 +144,7 @@ public final class ScratchSpace implements AutoCloseable {
       for (Path lockPath : lockPaths) {
         String lockName = lockPath.getFileName().toString();
         String name = lockName.substring(0, lockName.length() - LOCK_SUFFIX.length());
-        if (name.equals(PROCESS_NAME)) {
+        if (name.startsWith(PROCESS_PREFIX)) {
           continue;
         }
         try (FileChannel channel =

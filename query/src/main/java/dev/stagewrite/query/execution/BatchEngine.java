@@ -68,6 +68,6 @@ final class BatchEngine implements AutoCloseable {
 
   @Override
   public void close() {
-    engine.close();
+    if (scanFunction != null) { scanFunction.close(); } engine.close();
   }
 }

@@ -45,14 +45,14 @@ final class ColumnReader implements AutoCloseable {
 
   private boolean hasDictionaryMatches;
 
-  ColumnReader(FileChannel channel, ScanFile file, int columnIndex, List<RowFilter> filters) {
+  ColumnReader(FileChannel channel, PageDecompressor decompressor, ScanFile file, int columnIndex, List<RowFilter> filters) {
     column = file.getColumns().get(columnIndex);
     pages = file.getPages(columnIndex);
     matchers =
         filters.stream().flatMap(filter -> ValueMatcher.of(filter, column).stream()).toList();
-    input = new PageInput(channel);
-    levelInput = new PageInput(channel);
-    dictionaryInput = new PageInput(channel);
+    input = new PageInput(channel, decompressor);
+    levelInput = new PageInput(channel, decompressor);
+    dictionaryInput = new PageInput(channel, decompressor);
     blockValues = new Values(column);
     dictionary = new Values(column);
     ids = new int[(int) Math.min(ScanCursor.BLOCK_ROW_COUNT, file.getRowCount())];
@@ -98,7 +98,6 @@ final class ColumnReader implements AutoCloseable {
   }
 
   private void openPage() throws IOException {
-    finishPage();
     openPageIndex = pageIndex;
     Page page = pages.get(pageIndex);
     nextRow = page.firstRow();
@@ -239,11 +238,6 @@ final class ColumnReader implements AutoCloseable {
     return selectedCount;
   }
 
-  /** Checks the unread part of the open page. */
-  void finishPage() throws IOException {
-    input.finishPage();
-  }
-
   /** Returns the error for a failure to decode the open page. */
   StagewriteException createCorruptException(Exception cause) {
     return ParquetFooter.createCorruptException(
@@ -254,6 +248,6 @@ final class ColumnReader implements AutoCloseable {
   @Override
   public void close() {
     input.close();
-    dictionaryInput.close();
+    levelInput.close(); dictionaryInput.close();
   }
 }

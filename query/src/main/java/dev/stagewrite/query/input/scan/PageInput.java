@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import static java.util.Objects.requireNonNull;
 import io.airlift.compress.Decompressor;
 import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.lz4.Lz4Decompressor;
@@ -17,17 +18,10 @@ import org.apache.parquet.format.CompressionCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The uncompressed bytes of one page after another. Where the codec allows it, they are produced on
- * demand, so that a large page needs no large buffer and is decoded from the CPU cache.
+ * The uncompressed bytes of one page after another. They are copied to the heap piece by piece, so
+ * that decoders work on an array with bounds checks, and a large page needs no large array.
  */
 final class PageInput implements AutoCloseable {
-  static final Set<CompressionCodec> CODECS =
-      Set.of(
-          CompressionCodec.UNCOMPRESSED,
-          CompressionCodec.ZSTD,
-          CompressionCodec.SNAPPY,
-          CompressionCodec.LZ4_RAW);
-
   /** Lets decoders load whole words at the end of the content. */
   private static final int PADDING_BYTES = 16;
 
@@ -35,54 +29,26 @@ final class PageInput implements AutoCloseable {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final FileChannel channel;
+  private final FileChannel channel; private final PageDecompressor decompressor;
   private byte[] bytes = new byte[PADDING_BYTES];
   private int position;
   private int limit;
 
-  /** The bytes of the page that follow {@link #limit}. */
-  private int pendingBytes;
+/** The bytes of the page that follow {@link #limit}, if there are any. */
+private @Nullable NativeBuffer pending;
 
-  private long fileOffset;
-  private @Nullable ZstdStream stream;
-
-  PageInput(FileChannel channel) {
-    this.channel = channel;
-  }
+PageInput(FileChannel channel, PageDecompressor decompressor) { this.channel = channel; this.decompressor = decompressor; }
 
   static long getLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
   }
 
-  static void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
-    long endOffset = offset + target.remaining();
-    while (target.hasRemaining()) {
-      if (channel.read(target, endOffset - target.remaining()) < 0) {
-        throw new EOFException("a page extends past the file");
-      }
-    }
-  }
-
   /** Starts reading the {@code storedBytes} at {@code offset}, which hold {@code sizeBytes}. */
   void openRange(long offset, int storedBytes, int sizeBytes, CompressionCodec codec)
       throws IOException {
-    finishPage();
-    if (storedBytes < 0
-        || sizeBytes < 0
-        || (codec == CompressionCodec.UNCOMPRESSED && storedBytes != sizeBytes)) {
-      throw new IOException("a page of " + storedBytes + " bytes states a size of " + sizeBytes);
-    }
-    position = 0;
-    limit = 0;
-    fileOffset = offset;
-    pendingBytes = sizeBytes;
-    switch (sizeBytes == 0 ? CompressionCodec.UNCOMPRESSED : codec) {
-      case ZSTD -> stream = ZstdStream.openRange(offset, storedBytes);
-      case SNAPPY -> decompressPage(new SnappyDecompressor(), storedBytes);
-      case LZ4_RAW -> decompressPage(new Lz4Decompressor(), storedBytes);
-      default -> {}
-    }
-  }
+close(); position = 0; limit = 0;
+pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
+}
 
   /**
    * Starts reading a copy of the next {@code length} bytes of {@code source}, and skips them there.
@@ -93,26 +59,7 @@ final class PageInput implements AutoCloseable {
     System.arraycopy(source.bytes, offset, bytes, 0, length);
     position = 0;
     limit = length;
-    pendingBytes = 0;
-  }
-
-  private void decompressPage(Decompressor decompressor, int storedBytes) throws IOException {
-    if (storedBytes > 2L * pendingBytes + MINIMUM_READ_BYTES) {
-      throw new IOException("a page of " + storedBytes + " bytes states a size of " + pendingBytes);
-    }
-    int inputOffset = pendingBytes + PADDING_BYTES;
-    reserveCapacity(inputOffset + storedBytes);
-    readFully(channel, fileOffset, ByteBuffer.wrap(bytes, inputOffset, storedBytes));
-    try {
-      limit = decompressor.decompress(bytes, inputOffset, storedBytes, bytes, 0, pendingBytes);
-    } catch (MalformedInputException | IllegalArgumentException e) {
-      throw new IOException("a compressed page is malformed: " + e.getMessage(), e);
-    }
-    if (limit != pendingBytes) {
-      throw new IOException("a page has " + limit + " bytes; its header states " + pendingBytes);
-    }
-    pendingBytes = 0;
-  }
+}
 
   private void reserveCapacity(int sizeBytes) {
     if (sizeBytes + PADDING_BYTES > bytes.length) {
@@ -139,7 +86,7 @@ final class PageInput implements AutoCloseable {
   }
 
   int countRemainingBytes() {
-    return limit - position + pendingBytes;
+    return limit - position + (pending == null ? 0 : pending.bytes().remaining());
   }
 
   /** Loads at least {@code length} bytes from the position. */
@@ -149,27 +96,35 @@ final class PageInput implements AutoCloseable {
     }
   }
 
-  private void loadBytes(long length) throws IOException {
-    if (length < 0 || length > countRemainingBytes()) {
+  void checkRemainingBytes(long length) throws IOException { if (length < 0 || length > countRemainingBytes()) {
       throw new IOException(
           "a page has " + countRemainingBytes() + " bytes left, but its values need " + length);
     }
-    int count =
-        Math.min(pendingBytes, Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
-    reserveCapacity(limit + count);
-    if (stream == null) {
-      readFully(channel, fileOffset, ByteBuffer.wrap(bytes, limit, count));
-      fileOffset += count;
-    } else {
-      stream.readBytes(channel, bytes, limit, count);
-      if (count == pendingBytes) {
-        stream.checkEnd(channel);
-        close();
-      }
-    }
-    limit += count;
-    pendingBytes -= count;
-  }
+}
+
+private void loadBytes(long length) throws IOException { checkRemainingBytes(length); ByteBuffer source = requireNonNull(pending).bytes();
+int count = Math.min(source.remaining(), Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
+reserveCapacity(limit + count);
+source.get(bytes, limit, count);
+limit += count;
+if (!source.hasRemaining()) { close(); }
+}
+
+/** Reads {@code count} little-endian words, where possible without a copy in the buffer. */
+void readLongs(long[] target, int count) throws IOException {
+ int length = Long.BYTES * count;
+ ByteBuffer source;
+ if (pending != null && length <= countRemainingBytes()) {
+   pending.bytes().position(pending.bytes().position() - (limit - position));
+   limit = position;
+   source = pending.bytes().slice();
+   pending.bytes().position(pending.bytes().position() + length);
+ } else {
+   int offset = consumeBytes(length);
+   source = ByteBuffer.wrap(bytes, offset, length);
+ }
+ source.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(target, 0, count);
+}
 
   /** Loads and skips {@code length} bytes, and returns the offset of the first. */
   int consumeBytes(long length) throws IOException {
@@ -198,27 +153,16 @@ final class PageInput implements AutoCloseable {
 
   /** Frees the bytes before the position, which invalidates all offsets. */
   void discardConsumedBytes() {
-    if (pendingBytes > 0 && position >= MINIMUM_READ_BYTES) {
+    if (pending != null && position >= MINIMUM_READ_BYTES) {
       System.arraycopy(bytes, position, bytes, 0, limit - position);
       limit -= position;
       position = 0;
     }
   }
 
-  /** Decompresses the rest of the page, because damage to its start may show only at its end. */
-  void finishPage() throws IOException {
-    while (stream != null) {
-      position = 0;
-      limit = 0;
-      loadBytes(1);
-    }
-  }
-
   @Override
   public void close() {
-    if (stream != null) {
-      stream.close();
-      stream = null;
+    if (pending != null) { decompressor.releaseBuffer(pending); pending = null;
     }
   }
 }

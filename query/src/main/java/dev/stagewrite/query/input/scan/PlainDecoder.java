@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import org.apache.parquet.format.Type;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,26 +20,19 @@ final class PlainDecoder implements ValueDecoder {
 
   @Override
   public void readValues(Values target, int count) throws IOException {
-    int storedBytes = column.getStoredBytes();
-    input.requireBytes((long) count * storedBytes);
+    Type type = column.element().getType(); int storedBytes = column.getStoredBytes();
+    input.checkRemainingBytes((long) count * storedBytes);
     long[] words = target.resetValues(count);
     if (column.isString()) {
       readStrings(words, count);
       target.setStringBytes(input.getBytes());
-      return;
-    }
-    int offset = input.consumeBytes((long) count * storedBytes);
-    byte[] bytes = input.getBytes();
-    switch (column.element().getType()) {
-      case INT32, FLOAT -> readIntegers(bytes, offset, words, count);
-      case INT96 -> readInt96Timestamps(bytes, offset, words, count);
-      case FIXED_LEN_BYTE_ARRAY -> readDecimals(bytes, offset, words, count);
-      default ->
-          ByteBuffer.wrap(bytes, offset, 8 * count)
-              .order(ByteOrder.LITTLE_ENDIAN)
-              .asLongBuffer()
-              .get(words, 0, count);
-    }
+} else if (type == Type.INT64 || type == Type.DOUBLE) { input.readLongs(words, count); } else {
+int offset = input.consumeBytes((long) count * storedBytes);
+switch (type) {
+case INT96 -> readInt96Timestamps(input.getBytes(), offset, words, count);
+case FIXED_LEN_BYTE_ARRAY -> readDecimals(input.getBytes(), offset, words, count);
+default -> readIntegers(input.getBytes(), offset, words, count);
+}}
     if (column.isInMilliseconds()) {
       convertMilliseconds(words, count);
     }

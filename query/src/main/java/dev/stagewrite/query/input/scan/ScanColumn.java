@@ -71,8 +71,7 @@ record ScanColumn(SchemaElement element, DuckDBColumnType type) {
       case INT96 -> DuckDBColumnType.TIMESTAMP;
       case FLOAT -> DuckDBColumnType.FLOAT;
       case DOUBLE -> DuckDBColumnType.DOUBLE;
-      case BYTE_ARRAY -> DuckDBColumnType.BLOB;
-      case FIXED_LEN_BYTE_ARRAY -> null;
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
     };
   }
 
@@ -127,7 +126,7 @@ record ScanColumn(SchemaElement element, DuckDBColumnType type) {
       case BOOLEAN, TINYINT -> 1;
       case SMALLINT -> 2;
       case INTEGER, FLOAT, DATE -> 4;
-      case VARCHAR, BLOB -> 16;
+      case VARCHAR -> 16;
       case DECIMAL -> precision <= 4 ? 2 : precision <= 9 ? 4 : precision <= 18 ? 8 : 16;
       default -> 8;
     };

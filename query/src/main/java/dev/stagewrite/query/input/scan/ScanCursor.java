@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.engine.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -38,13 +39,13 @@ final class ScanCursor implements AutoCloseable {
   /** The reader that a failure is attributed to. */
   private ColumnReader activeReader;
 
-  ScanCursor(ScanFile file, List<RowFilter> filters, int vectorSize) throws IOException {
+  ScanCursor(ScanFile file, List<RowFilter> filters, PageDecompressor decompressor) throws IOException {
     channel = FileChannel.open(file.getPath());
     rowCount = file.getRowCount();
-    chunkCapacity = (int) Math.min(vectorSize, rowCount);
+    chunkCapacity = (int) Math.min(NativeFunction.VECTOR_SIZE.callForLong(), rowCount);
     filteredRows = new int[(int) Math.min(BLOCK_ROW_COUNT, rowCount)];
     for (ScanColumn column : file.getColumns()) {
-      readers.add(new ColumnReader(channel, file, readers.size(), filters));
+      readers.add(new ColumnReader(channel, decompressor, file, readers.size(), filters));
       writers.add(new VectorWriter(column, chunkCapacity));
     }
     readersInFilterOrder = new ArrayList<>(readers);
@@ -92,10 +93,7 @@ final class ScanCursor implements AutoCloseable {
   private boolean findRows() throws IOException {
     while (copiedCount == selectedCount) {
       if (nextRow == rowCount) {
-        for (ColumnReader reader : readers) {
-          activeReader = reader;
-          reader.finishPage();
-        }
+        
         return false;
       }
       loadBlock();

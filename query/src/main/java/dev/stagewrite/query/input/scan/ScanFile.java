@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ScanFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScanFile.class);
 
-  /** Limits the heap that the buffers of one scan take. */
+  /** Limits the size of a page, and the heap that the buffers of one scan take. */
   private static final long MAXIMUM_BUFFER_BYTES = 32 << 20;
 
   private final Path path;
@@ -64,7 +64,7 @@ public final class ScanFile {
       throws IOException {
     ColumnMetaData chunk = rowGroup.metadata().getColumns().get(columnIndex).getMeta_data();
     ScanColumn column = columns.get(columnIndex);
-    if (!PageInput.CODECS.contains(chunk.getCodec())
+    if (!PageDecompressor.CODECS.contains(chunk.getCodec())
         || chunk.getType() != column.element().getType()) {
       throw new IOException("unsupported chunk of " + chunk.getType() + " in " + chunk.getCodec());
     }
@@ -73,8 +73,8 @@ public final class ScanFile {
     long nextRow = rowCount;
     while (headers.hasNextPage()) {
       PageHeader header = headers.readHeader();
-      Page page =
-          new Page(
+      if (header.getUncompressed_page_size() < 0 || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size()) > MAXIMUM_BUFFER_BYTES) { throw new IOException("oversized page in column " + column.getName()); }
+Page page = new Page(
               rowGroup.source(),
               header,
               headers.getBodyOffset(),
@@ -130,22 +130,17 @@ public final class ScanFile {
 
   private static long estimateBufferBytes(ScanColumn column, Page page) {
     long sizeBytes = page.header().getUncompressed_page_size();
-    // The strings of one block can be nearly the whole page, so a very large page counts in full.
-    boolean isStreamed =
-        (page.codec() == CompressionCodec.ZSTD || page.codec() == CompressionCodec.UNCOMPRESSED)
-            && page.getEncoding() != Encoding.BYTE_STREAM_SPLIT
-            && sizeBytes <= MAXIMUM_BUFFER_BYTES;
-    long blockCount = isStreamed ? Math.max(1, page.getRowCount() / ScanCursor.BLOCK_ROW_COUNT) : 1;
+long blockCount = page.getEncoding() == Encoding.BYTE_STREAM_SPLIT ? 1 : Math.max(1, page.getRowCount() / ScanCursor.BLOCK_ROW_COUNT);
     long lengthBytes =
         page.getEncoding() == Encoding.DELTA_LENGTH_BYTE_ARRAY ? 8L * page.getRowCount() : 0;
     PageHeader dictionary = page.dictionary() == null ? null : page.dictionary().header();
     long dictionaryBytes =
         dictionary == null
             ? 0
-            : Integer.toUnsignedLong(dictionary.getUncompressed_page_size())
+            : dictionary.getUncompressed_page_size()
                 + Integer.toUnsignedLong(dictionary.getDictionary_page_header().getNum_values())
                     * Math.max(8, column.getVectorBytes());
-    return Math.abs(sizeBytes) / blockCount + lengthBytes + dictionaryBytes;
+    return sizeBytes / blockCount + lengthBytes + dictionaryBytes;
   }
 
   Path getPath() {

@@ -20,13 +20,13 @@ import org.duckdb.StagewriteTableFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The table function through which a single-threaded engine reads one file after another. */
-public final class ScanFunction {
+public final class ScanFunction implements AutoCloseable {
   private static final String NAME = "stagewrite_scan";
 
   /** The SQL that returns the rows of the current file. */
   public static final String CALL_SQL = NAME + "()";
 
-  private final List<ScanCursor> cursors = new ArrayList<>();
+  private final PageDecompressor decompressor = new PageDecompressor(); private final List<ScanCursor> cursors = new ArrayList<>();
   private @Nullable ScanFile file;
   private List<RowFilter> filters = List.of();
 
@@ -80,7 +80,9 @@ public final class ScanFunction {
     }
   }
 
-  private <T> T recordFailure(Callable<T> callback) {
+  @Override public void close() { decompressor.close(); }
+
+private <T> T recordFailure(Callable<T> callback) {
     try {
       return callback.call();
     } catch (Exception | OutOfMemoryError e) {
@@ -115,7 +117,7 @@ public final class ScanFunction {
             }
             ScanCursor cursor =
                 new ScanCursor(
-                    scannedFile, filters, (int) NativeFunction.VECTOR_SIZE.callForLong());
+                    scannedFile, filters, decompressor);
             cursors.add(cursor);
             return cursor;
           });

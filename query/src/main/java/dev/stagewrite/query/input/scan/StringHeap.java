@@ -18,7 +18,7 @@ import org.duckdb.DuckDBColumnType;
 final class StringHeap {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private final boolean isText;
+  
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final CharBuffer characters = CharBuffer.allocate(1024);
 
@@ -36,8 +36,7 @@ final class StringHeap {
   /** For each value of a block, the offset of its copy or 0, so that it is copied only once. */
   private int[] offsetsByIndex = new int[0];
 
-  StringHeap(ScanColumn column, int capacity) {
-    isText = column.type() == DuckDBColumnType.VARCHAR;
+  StringHeap(int capacity) {
     externalRows = new int[capacity];
     positions = new int[capacity];
   }
@@ -89,9 +88,7 @@ final class StringHeap {
     for (int special = 0; special < specialCount; special++) {
       offsetsByIndex[indexes[rows[start + positions[special]]]] = 0;
     }
-    if (isText) {
-      checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
-    }
+    checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
   }
 
   private int findSpecialStrings(long[] words, int firstRow, int count) {

@@ -19,7 +19,7 @@ final class VectorWriter {
     widthBytes = column.getVectorBytes();
     words = new long[widthBytes == 16 ? 2 * capacity : capacity];
     validity = new long[(capacity + 63) / 64];
-    strings = column.isString() ? new StringHeap(column, capacity) : null;
+    strings = column.isString() ? new StringHeap(capacity) : null;
   }
 
   long getStringSizeBytes() {
