@@ -162,8 +162,13 @@ final class Encodings {
 
   private static int findBitWidth(long[] deltas, int start, long minimum) {
     long bits = 0;
-    for (int index = start; index < start + MINIBLOCK_LENGTH; index++) {
-      bits |= deltas[index] - minimum;
+    // Unrolled, because C2's vectorized form of this reduction is slower than scalar code.
+    for (int index = start; index < start + MINIBLOCK_LENGTH; index += 4) {
+      bits |=
+          (deltas[index] - minimum)
+              | (deltas[index + 1] - minimum)
+              | (deltas[index + 2] - minimum)
+              | (deltas[index + 3] - minimum);
     }
     return getBitWidth(bits);
   }

@@ -64,9 +64,10 @@ final class ValueBuffer {
 
   /** Replaces the native pointers of the strings from {@code start} by copies. */
   void copyExternalStrings(int start) {
-    for (int index = start; index < count; index++) {
-      int length = getLength(index);
-      if (length > MAXIMUM_INLINE_BYTES) {
+    for (int first = start; first < count; first += Long.SIZE) {
+      for (long mask = findExternalStrings(first); mask != 0; mask &= mask - 1) {
+        int index = first + Long.numberOfTrailingZeros(mask);
+        int length = getLength(index);
         int offset = external.getSize();
         NativeFunction.copyMemory(
             words[2 * index + 1], external.reserveBytes(length), offset, length);
@@ -74,6 +75,15 @@ final class ValueBuffer {
         words[2 * index + 1] = offset;
       }
     }
+  }
+
+  /** Returns a mask of the 64 strings from {@code first}, in place of a branch for each. */
+  private long findExternalStrings(int first) {
+    long mask = 0;
+    for (int index = Math.min(count, first + Long.SIZE) - 1; index >= first; index--) {
+      mask = (mask << 1) | ((MAXIMUM_INLINE_BYTES - getLength(index)) >>> 31);
+    }
+    return mask;
   }
 
   void addBytes(byte[] source, int offset, int length) {
@@ -180,8 +190,24 @@ final class ValueBuffer {
                 : ByteSink.getLong(external.getBytes(), (int) second + 4));
   }
 
+  boolean isEqual(int index, ValueBuffer other, int otherIndex) {
+    if (words[index * wordsPerValue] != other.words[otherIndex * wordsPerValue]) {
+      return false;
+    }
+    if (!isBinary()) {
+      return true;
+    }
+    if (getLength(index) <= MAXIMUM_INLINE_BYTES) {
+      return words[2 * index + 1] == other.words[2 * otherIndex + 1];
+    }
+    return getLength(index) <= 16
+        ? getPrefix(index) == other.getPrefix(otherIndex)
+            && getLast8Bytes(index) == other.getLast8Bytes(otherIndex)
+        : compareExternal(index, other, otherIndex) == 0;
+  }
+
   /** Compares two strings that are not inline. */
-  int compareExternal(int index, ValueBuffer other, int otherIndex) {
+  private int compareExternal(int index, ValueBuffer other, int otherIndex) {
     int start = (int) words[2 * index + 1];
     int otherStart = (int) other.words[2 * otherIndex + 1];
     return Arrays.compareUnsigned(

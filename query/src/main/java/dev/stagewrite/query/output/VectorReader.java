@@ -85,15 +85,17 @@ final class VectorReader {
     long sizeBytes = 0;
     for (int index = 0; index < count; index++) {
       long length = Integer.toUnsignedLong(strings.getInt(16 * index));
-      if (length > ValueBuffer.MAXIMUM_INLINE_BYTES
-          && (validity == null || (validity[index >>> 6] >>> index & 1) != 0)) {
-        if (length > MAXIMUM_VALUE_BYTES) {
-          throw StagewriteException.ofInvalidInput(
-              "Column '%s' has a value of %d bytes; the limit is %d",
-              column.name(), length, MAXIMUM_VALUE_BYTES);
-        }
-        sizeBytes += length;
+      // Masks, because branches on the length and on NULL are often mispredicted.
+      length &= (ValueBuffer.MAXIMUM_INLINE_BYTES - length) >> 63;
+      if (validity != null) {
+        length &= -(validity[index >>> 6] >>> index & 1);
       }
+      if (length > MAXIMUM_VALUE_BYTES) {
+        throw StagewriteException.ofInvalidInput(
+            "Column '%s' has a value of %d bytes; the limit is %d",
+            column.name(), length, MAXIMUM_VALUE_BYTES);
+      }
+      sizeBytes += length;
     }
     hasOnlyInlineStrings = sizeBytes == 0;
     return sizeBytes;
