@@ -38,9 +38,9 @@
       <version>1.5.7-9</version>
     </dependency>
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+      <version>1.1.10.12</version>
     </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>

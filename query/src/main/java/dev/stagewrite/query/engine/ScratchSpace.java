@@ -30,15 +30,18 @@ public final class ScratchSpace implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScratchSpace.class);
   private static final String PREFIX = "stagewrite-scratch-";
   private static final String LOCK_SUFFIX = ".lock";
-  
 
-/**
- * Shared by all class loaders of the process. They must not probe each other's lock files, because
- * closing any descriptor of a file releases the process's lock on it.
- */
-private static final String PROCESS_PREFIX = PREFIX + System.getProperties().computeIfAbsent("stagewrite.process.id", key -> UUID.randomUUID().toString());
+  /**
+   * Shared by all class loaders of the process. They must not probe each other's lock files,
+   * because closing any descriptor of a file releases the process's lock on it.
+   */
+  private static final String PROCESS_PREFIX =
+      PREFIX
+          + System.getProperties()
+              .computeIfAbsent("stagewrite.process.id", key -> UUID.randomUUID().toString());
 
-private static final String DIRECTORY_NAME = PROCESS_PREFIX + "-" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+  private static final String DIRECTORY_NAME =
+      PROCESS_PREFIX + "-" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   private static final String INPUT_DIRECTORY_NAME = "inputs";
   private static final Path MEMORY_ROOT = Path.of("/dev/shm");
   private static final Map<Path, ScratchSpace> OPEN_SPACES = new HashMap<>();
@@ -91,7 +94,8 @@ private static final String DIRECTORY_NAME = PROCESS_PREFIX + "-" + Long.toHexSt
   /** Returns the directories in which fetched inputs may lie, on this root and in memory. */
   List<Path> listInputDirectories() {
     return Stream.concat(
-            Stream.of(directory), findMemoryRoot().map(root -> root.resolve(DIRECTORY_NAME)).stream())
+            Stream.of(directory),
+            findMemoryRoot().map(root -> root.resolve(DIRECTORY_NAME)).stream())
         .map(parent -> parent.resolve(INPUT_DIRECTORY_NAME))
         .toList();
   }

@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Batch implements AutoCloseable {
   private static final long MAXIMUM_WAITING_BYTES = 64_000_000;
+
+  /** Below this size, planning the query costs about as much as running it. */
+  private static final long SMALL_INPUT_BYTES = 1_000_000;
+
   private final BatchRunner runner;
   private final QueryPlan plan;
   private final Attempt attempt;
@@ -151,8 +155,7 @@ public final class Batch implements AutoCloseable {
       computeOutput(engine);
       return;
     }
-    FetchedInput.FunctionScan scan =
-        fetchedFiles == null ? null : fetchedFiles.findFunctionScan().orElse(null);
+    FetchedInput.FunctionScan scan = chooseFunctionScan(splitInput).orElse(null);
     if (scan == null) {
       engine.replaceView(
           formatView(
@@ -162,14 +165,31 @@ public final class Batch implements AutoCloseable {
                   : requireNonNull(fetchedFiles).getSelectSql()));
       computeOutput(engine);
     } else {
-      List<RowFilter> filters = new ArrayList<>(scan.filters());
-      splitInput.columns().forEach(column -> addKeyFilters(column, filters));
+      List<RowFilter> filters = scan.filters();
       engine.runWithScan(
           formatView(splitInput, scan.selectSql()),
           scan.file(),
           filters,
-          () -> computeOutput(engine));
+          () -> {
+            if (getInputSizeBytes() > SMALL_INPUT_BYTES
+                && filters.stream().anyMatch(filter -> filter.operator() == Operator.IN)) {
+              engine.keepShortInLists(plan.sql());
+            }
+            computeOutput(engine);
+          });
     }
+  }
+
+  /**
+   * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
+   * so small that sharing a plan matters. A job of one batch would end before the JIT compiles it.
+   */
+  private Optional<FetchedInput.FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
+    List<RowFilter> keyFilters = new ArrayList<>();
+    splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
+    return fetchedFiles == null || runner.getJob().getPlan().batchCount() == 1
+        ? Optional.empty()
+        : fetchedFiles.findFunctionScan(keyFilters, getInputSizeBytes() > SMALL_INPUT_BYTES);
   }
 
   private String formatView(PinnedInput splitInput, String rowsSql) {

@@ -17,6 +17,7 @@ final class BatchEngine implements AutoCloseable {
   private @Nullable ScanFunction scanFunction;
   private @Nullable ScanView scanView;
   private @Nullable ResultStream query;
+  private boolean hasCheckedInLists;
 
   /** The statement that created the current view, and the file that it was bound to. */
   private record ScanView(String sql, ScanFile file) {}
@@ -58,6 +59,21 @@ final class BatchEngine implements AutoCloseable {
         });
   }
 
+  /**
+   * Keeps DuckDB from turning short IN lists into disjunctions, after each of which it sorts the
+   * rows that pass. The same optimizer turns long lists into mark joins, so it stays on if {@code
+   * sql} has one.
+   */
+  void keepShortInLists(String sql) {
+    if (!hasCheckedInLists) {
+      hasCheckedInLists = true;
+      if (engine.query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2)).stream()
+          .noneMatch(plan -> plan.contains("\"MARK\""))) {
+        engine.execute("SET disabled_optimizers = 'in_clause'");
+      }
+    }
+  }
+
   /** Returns the prepared query. {@code sql} must be the same in every call. */
   ResultStream prepareQuery(String sql) {
     if (query == null) {
@@ -68,6 +84,9 @@ final class BatchEngine implements AutoCloseable {
 
   @Override
   public void close() {
-    if (scanFunction != null) { scanFunction.close(); } engine.close();
+    if (scanFunction != null) {
+      scanFunction.close();
+    }
+    engine.close();
   }
 }

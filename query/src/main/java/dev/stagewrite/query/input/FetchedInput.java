@@ -62,11 +62,16 @@ public final class FetchedInput implements AutoCloseable {
   }
 
   /**
-   * Returns a faster way to read the input, if it is one local file that the scan function
-   * supports.
+   * Returns the input for the scan function, if it is one local file that the function supports.
+   *
+   * @param addedFilters conditions that the query applies beside those of the input
+   * @param needsFilter whether to return nothing if the function can apply no filter
    */
-  public Optional<FunctionScan> findFunctionScan() {
-    if (files.size() != 1) {
+  public Optional<FunctionScan> findFunctionScan(
+      List<RowFilter> addedFilters, boolean needsFilter) {
+    List<RowFilter> filters = new ArrayList<>(listRowFilters());
+    filters.addAll(addedFilters);
+    if (files.size() != 1 || (needsFilter && filters.isEmpty())) {
       return Optional.empty();
     }
     Map.Entry<List<SchemaElement>, Scan> entry = scans.entrySet().iterator().next();
@@ -74,7 +79,8 @@ public final class FetchedInput implements AutoCloseable {
     String selectSql =
         addPlaceholders("SELECT " + scan.selectList() + " FROM " + ScanFunction.CALL_SQL);
     return ScanFile.indexPages(scan.paths().get(0), entry.getKey(), scan.rowGroups())
-        .map(file -> new FunctionScan(selectSql, file, listRowFilters()));
+        .filter(file -> !needsFilter || file.canApplyAny(filters))
+        .map(file -> new FunctionScan(selectSql, file, filters));
   }
 
   private List<RowFilter> listRowFilters() {

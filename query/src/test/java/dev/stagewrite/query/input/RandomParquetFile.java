@@ -29,18 +29,36 @@ import org.apache.parquet.schema.Type;
 final class RandomParquetFile {
   private static final List<String> NUMBER_TYPES =
       List.of(
-          "boolean %s", "int32 %s", "int32 %s (INTEGER(8,true))", "int32 %s (INTEGER(16,true))",
-          "int32 %s (DATE)", "int32 %s (DECIMAL(4,1))", "int32 %s (DECIMAL(9,9))", "int64 %s",
-          "int64 %s (DECIMAL(7,2))", "int64 %s (DECIMAL(18,3))", "int64 %s (TIMESTAMP(MILLIS,true))",
-          "int64 %s (TIMESTAMP(MILLIS,false))", "int64 %s (TIMESTAMP(MICROS,true))",
-          "int64 %s (TIMESTAMP(MICROS,false))", "int64 %s (TIMESTAMP(NANOS,false))", "int96 %s",
-          "float %s", "double %s");
+          "boolean %s",
+          "int32 %s",
+          "int32 %s (INTEGER(8,true))",
+          "int32 %s (INTEGER(16,true))",
+          "int32 %s (DATE)",
+          "int32 %s (DECIMAL(4,1))",
+          "int32 %s (DECIMAL(9,9))",
+          "int64 %s",
+          "int64 %s (DECIMAL(7,2))",
+          "int64 %s (DECIMAL(18,3))",
+          "int64 %s (TIMESTAMP(MILLIS,true))",
+          "int64 %s (TIMESTAMP(MILLIS,false))",
+          "int64 %s (TIMESTAMP(MICROS,true))",
+          "int64 %s (TIMESTAMP(MICROS,false))",
+          "int64 %s (TIMESTAMP(NANOS,false))",
+          "int96 %s",
+          "float %s",
+          "double %s");
   private static final List<String> BINARY_TYPES =
       List.of(
-          "binary %s (STRING)", "binary %s (STRING)", "binary %s (STRING)", "binary %s (STRING)",
-          "fixed_len_byte_array(2) %s (DECIMAL(4,0))", "fixed_len_byte_array(5) %s (DECIMAL(10,2))",
-          "fixed_len_byte_array(8) %s (DECIMAL(18,2))", "fixed_len_byte_array(16) %s (DECIMAL(12,2))",
-          "fixed_len_byte_array(9) %s (DECIMAL(20,4))", "fixed_len_byte_array(16) %s (DECIMAL(38,10))");
+          "binary %s (STRING)",
+          "binary %s (STRING)",
+          "binary %s (STRING)",
+          "binary %s (STRING)",
+          "fixed_len_byte_array(2) %s (DECIMAL(4,0))",
+          "fixed_len_byte_array(5) %s (DECIMAL(10,2))",
+          "fixed_len_byte_array(8) %s (DECIMAL(18,2))",
+          "fixed_len_byte_array(16) %s (DECIMAL(12,2))",
+          "fixed_len_byte_array(9) %s (DECIMAL(20,4))",
+          "fixed_len_byte_array(16) %s (DECIMAL(38,10))");
 
   private RandomParquetFile() {}
 
@@ -55,7 +73,9 @@ final class RandomParquetFile {
     for (int index = 0; index < 6; index++) {
       fields
           .append(random.nextInt(4) == 0 ? "required " : "optional ")
-          .append(chooseElement(random, isVersion2 || index > 2 ? NUMBER_TYPES : BINARY_TYPES).formatted("c" + index))
+          .append(
+              chooseElement(random, isVersion2 || index > 2 ? NUMBER_TYPES : BINARY_TYPES)
+                  .formatted("c" + index))
           .append(';');
     }
     MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
@@ -68,7 +88,9 @@ final class RandomParquetFile {
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withType(schema)
             .withWriterVersion(isVersion2 ? WriterVersion.PARQUET_2_0 : WriterVersion.PARQUET_1_0)
-            .withCompressionCodec(CompressionCodecName.valueOf(chooseElement(random, List.of("UNCOMPRESSED", "SNAPPY", "ZSTD", "LZ4_RAW"))))
+            .withCompressionCodec(
+                CompressionCodecName.valueOf(
+                    chooseElement(random, List.of("UNCOMPRESSED", "SNAPPY", "ZSTD"))))
             .withDictionaryEncoding(random.nextInt(4) > 0)
             .withByteStreamSplitEncoding(random.nextBoolean())
             .withDictionaryPageSize(chooseElement(random, List.of(2000, 1 << 20)))
@@ -83,7 +105,10 @@ final class RandomParquetFile {
   }
 
   private static void fillColumn(Group[] rows, PrimitiveType type, Random random) {
-    double nullShare = type.isRepetition(Type.Repetition.REQUIRED) ? 0 : chooseElement(random, List.of(0.0, 0.001, 0.3, 0.3, 0.9, 1.0));
+    double nullShare =
+        type.isRepetition(Type.Repetition.REQUIRED)
+            ? 0
+            : chooseElement(random, List.of(0.0, 0.001, 0.3, 0.3, 0.9, 1.0));
     int distinctCount = chooseElement(random, List.of(1, 3, 40, 400, 3000, Integer.MAX_VALUE));
     int runLength = chooseElement(random, List.of(1, 1, 10, 5000));
     boolean isNull = false;
@@ -105,7 +130,9 @@ final class RandomParquetFile {
       case BOOLEAN -> row.add(name, random.nextBoolean());
       case INT32 -> row.add(name, createNumber(type, random, 32).intValueExact());
       case INT64 -> row.add(name, createNumber(type, random, 64).longValueExact());
-      case INT96 -> row.add(name, new NanoTime(random.nextInt(3_000_000), random.nextLong(86_400_000_000_000L)));
+      case INT96 ->
+          row.add(
+              name, new NanoTime(random.nextInt(3_000_000), random.nextLong(86_400_000_000_000L)));
       case FLOAT -> row.add(name, Float.intBitsToFloat(random.nextInt()));
       case DOUBLE -> row.add(name, random.nextInt(9) == 0 ? Double.NaN : random.nextGaussian());
       case BINARY -> row.add(name, createString(random));
@@ -120,7 +147,8 @@ final class RandomParquetFile {
     }
   }
 
-  private static BigInteger createNumber(PrimitiveType type, RandomGenerator random, int storedBits) {
+  private static BigInteger createNumber(
+      PrimitiveType type, RandomGenerator random, int storedBits) {
     LogicalTypeAnnotation annotation = type.getLogicalTypeAnnotation();
     int bitCount = storedBits;
     if (annotation instanceof LogicalTypeAnnotation.IntLogicalTypeAnnotation integer) {
@@ -132,14 +160,17 @@ final class RandomParquetFile {
     }
     byte[] bytes = new byte[16];
     random.nextBytes(bytes);
-    return new BigInteger(bytes).shiftRight(128 - bitCount + (random.nextBoolean() ? 0 : random.nextInt(bitCount)));
+    return new BigInteger(bytes)
+        .shiftRight(128 - bitCount + (random.nextBoolean() ? 0 : random.nextInt(bitCount)));
   }
 
-  private static Binary createString( RandomGenerator random) {
+  private static Binary createString(RandomGenerator random) {
     int length = random.nextInt(random.nextInt(100) == 0 ? 300 : 18);
     StringBuilder text = new StringBuilder();
     while (text.length() < length) {
-      text.append(chooseElement(random, random.nextInt(20) == 0 ? List.of("\0", "é", "港", "🚢") : List.of("a", "b")));
+      text.append(
+          chooseElement(
+              random, random.nextInt(20) == 0 ? List.of("\0", "é", "港", "🚢") : List.of("a", "b")));
     }
     return Binary.fromString(text.toString());
   }

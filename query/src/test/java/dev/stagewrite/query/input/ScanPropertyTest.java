@@ -53,13 +53,23 @@ class ScanPropertyTest extends InputTestBase {
   }
 
   private String queryDigest(String selectSql, String condition) {
-    return fixture.engine.query(DIGEST_SQL.formatted(selectSql, condition), row -> row.getString(1)).get(0);
+    return fixture
+        .engine
+        .query(DIGEST_SQL.formatted(selectSql, condition), row -> row.getString(1))
+        .get(0);
   }
 
   private Optional<String> scanDigest(String name, List<InputFilter> filters, String condition) {
     List<String> digests = new ArrayList<>();
     try (FetchedInput fetched = fetchFile(name, filters)) {
-      fetched.findFunctionScan().ifPresent(scan -> function.runWithFile(scan.file(), scan.filters(), () -> digests.add(queryDigest(scan.selectSql(), condition))));
+      fetched
+          .findFunctionScan(List.of(), false)
+          .ifPresent(
+              scan ->
+                  function.runWithFile(
+                      scan.file(),
+                      scan.filters(),
+                      () -> digests.add(queryDigest(scan.selectSql(), condition))));
     }
     return digests.stream().findFirst();
   }
@@ -68,14 +78,17 @@ class ScanPropertyTest extends InputTestBase {
   void returnsTheRowsOfDuckDbsReader() throws IOException {
     for (int seed = 0; seed < CASE_COUNT; seed++) {
       Random random = new Random(new Random(seed).nextLong());
-      RandomParquetFile.writeFile(fixture.root.resolve("java.parquet"), random, chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)));
+      RandomParquetFile.writeFile(
+          fixture.root.resolve("java.parquet"),
+          random,
+          chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)));
       compareReaders("java.parquet", random, seed);
       try (FetchedInput fetched = fetchFile("java.parquet", List.of())) {
         fixture.writeParquet(
             "duckdb.parquet",
             fetched.getSelectSql(),
             "PARQUET_VERSION " + chooseElement(random, List.of("v1", "v2")),
-            "COMPRESSION " + chooseElement(random, List.of("zstd", "snappy", "lz4_raw")),
+            "COMPRESSION " + chooseElement(random, List.of("zstd", "snappy")),
             "DICTIONARY_SIZE_LIMIT " + chooseElement(random, List.of(0, 100, 100_000)),
             "ROW_GROUP_SIZE " + chooseElement(random, List.of(4096, 100_000)));
       }
@@ -109,13 +122,21 @@ class ScanPropertyTest extends InputTestBase {
     List<String> values =
         fixture.engine.query(
             "SELECT v::VARCHAR FROM (SELECT DISTINCT %s AS v FROM (%s)) WHERE TRY_CAST(v::VARCHAR AS %s) = v AND chr(0) NOT IN v::VARCHAR ORDER BY hash(v, %d) LIMIT %d"
-                .formatted(column.name(), input.getSelectSql(), column.type(), random.nextInt(), operator == Operator.IN ? 4 : 1),
+                .formatted(
+                    column.name(),
+                    input.getSelectSql(),
+                    column.type(),
+                    random.nextInt(),
+                    operator == Operator.IN ? 4 : 1),
             row -> row.getString(1));
     return new InputFilter(column.name(), values.isEmpty() ? Operator.IS_NULL : operator, values);
   }
 
   private static String formatCondition(InputFilter filter, Column column) {
-    String values = filter.values().stream().map(value -> Sql.quoteLiteral(value) + "::" + column.type()).collect(Collectors.joining(", ", "(", ")"));
+    String values =
+        filter.values().stream()
+            .map(value -> Sql.quoteLiteral(value) + "::" + column.type())
+            .collect(Collectors.joining(", ", "(", ")"));
     return column.name()
         + switch (filter.operator()) {
           case EQ, IN -> " IN " + values;
@@ -129,8 +150,14 @@ class ScanPropertyTest extends InputTestBase {
 
   @Test
   void leavesOutRowsThatFailFilters() throws IOException {
-    fixture.writeParquet("a.parquet", "SELECT range AS id, 'kind ' || range % 4 AS kind FROM range(20000)");
-    List<InputFilter> filters = List.of(createFilter("id", "GE", "12000"), createFilter("kind", "IN", "kind 3", "kind 1"));
+    fixture.writeParquet(
+        "a.parquet",
+        "SELECT range AS id, 'kind ' || range % 4 AS kind, range::DECIMAL(38, 2) AS wide FROM range(20000)");
+    List<InputFilter> filters =
+        List.of(
+            createFilter("id", "GE", "12000"),
+            createFilter("wide", "GE", "1.00"),
+            createFilter("kind", "IN", "kind 3", "kind 1"));
     assertThat(scanDigest("a.parquet", filters, "true").orElseThrow()).startsWith("4000 ");
   }
 
@@ -147,9 +174,17 @@ class ScanPropertyTest extends InputTestBase {
   @Test
   void refusesInvalidUtf8() throws IOException {
     for (String prefix : List.of("", "longer than an inline string ")) {
-      Path path = fixture.writeParquet("text.parquet", "SELECT unnest(['a', 'm%sXX', 'z']) AS note".formatted(prefix), "COMPRESSION uncompressed");
+      Path path =
+          fixture.writeParquet(
+              "text.parquet",
+              "SELECT unnest(['a', 'm%sXX', 'z']) AS note".formatted(prefix),
+              "COMPRESSION uncompressed");
       Files.writeString(path, Files.readString(path, ISO_8859_1).replace("XX", "XÃ"), ISO_8859_1);
-      assertInvalid(() -> assertThat(scanDigest("text.parquet", List.of(), "true")).isPresent(), "text.parquet", "'note'", "UTF-8");
+      assertInvalid(
+          () -> assertThat(scanDigest("text.parquet", List.of(), "true")).isPresent(),
+          "text.parquet",
+          "'note'",
+          "UTF-8");
     }
   }
 
@@ -161,13 +196,15 @@ class ScanPropertyTest extends InputTestBase {
       Random random = new Random(new Random(seed).nextLong());
       RandomParquetFile.writeFile(path, random, 40);
       byte[] original = Files.readAllBytes(path);
-      int footerBytes = ByteBuffer.wrap(original).order(ByteOrder.LITTLE_ENDIAN).getInt(original.length - 8);
+      int footerBytes =
+          ByteBuffer.wrap(original).order(ByteOrder.LITTLE_ENDIAN).getInt(original.length - 8);
       for (int editIndex = 0; editIndex < 10; editIndex++) {
         byte[] damaged = original.clone();
         damaged[random.nextInt(4, original.length - 8 - footerBytes)] = (byte) random.nextInt();
         Files.write(path, damaged);
         try {
-          scanDigest("damaged.parquet", List.of(), "true").ifPresent(digest -> assertThat(digest).startsWith("40 "));
+          scanDigest("damaged.parquet", List.of(), "true")
+              .ifPresent(digest -> assertThat(digest).startsWith("40 "));
         } catch (StagewriteException e) {
           assertThat(e).as("seed %d", seed).hasMessageContaining("damaged.parquet");
           assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_INPUT);

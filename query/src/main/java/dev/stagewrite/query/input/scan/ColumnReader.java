@@ -6,7 +6,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnReader implements AutoCloseable {
   private final ScanColumn column;
   private final List<Page> pages;
-  private final List<ValueMatcher> matchers;
+  private final ColumnFilter filter;
   private final PageInput input;
   private final PageInput levelInput;
   private final PageInput dictionaryInput;
@@ -40,16 +39,17 @@ final class ColumnReader implements AutoCloseable {
   private int[] indexes = ScanCursor.ALL_ROWS;
   private boolean hasNulls;
 
-  /** For each of the block's values, 1 if it passes the filters and otherwise 0. */
-  private byte[] matches = new byte[0];
+  private boolean isDictionaryInlineAscii;
 
-  private boolean hasDictionaryMatches;
-
-  ColumnReader(FileChannel channel, PageDecompressor decompressor, ScanFile file, int columnIndex, List<RowFilter> filters) {
+  ColumnReader(
+      FileChannel channel,
+      PageDecompressor decompressor,
+      ScanFile file,
+      int columnIndex,
+      List<RowFilter> filters) {
     column = file.getColumns().get(columnIndex);
     pages = file.getPages(columnIndex);
-    matchers =
-        filters.stream().flatMap(filter -> ValueMatcher.of(filter, column).stream()).toList();
+    filter = new ColumnFilter(column, filters);
     input = new PageInput(channel, decompressor);
     levelInput = new PageInput(channel, decompressor);
     dictionaryInput = new PageInput(channel, decompressor);
@@ -64,7 +64,7 @@ final class ColumnReader implements AutoCloseable {
   }
 
   boolean hasFilters() {
-    return !matchers.isEmpty();
+    return !filter.isEmpty();
   }
 
   Values getValues() {
@@ -73,6 +73,10 @@ final class ColumnReader implements AutoCloseable {
 
   int[] getIndexes() {
     return indexes;
+  }
+
+  boolean hasInlineAsciiDictionary() {
+    return isDictionaryBlock && isDictionaryInlineAscii;
   }
 
   boolean hasNulls() {
@@ -143,12 +147,16 @@ final class ColumnReader implements AutoCloseable {
     Page dictionaryPage = requireNonNull(page.dictionary());
     if (dictionaryOffset != dictionaryPage.bodyOffset()) {
       dictionaryOffset = dictionaryPage.bodyOffset();
-      hasDictionaryMatches = false;
+
       openBody(dictionaryInput, dictionaryPage, 0, page.codec());
       dictionaryInput.requireBytes(dictionaryInput.countRemainingBytes());
       new PlainDecoder(column, dictionaryInput)
           .readValues(
               dictionary, dictionaryPage.header().getDictionary_page_header().getNum_values());
+      filter.loadDictionary(dictionary);
+      isDictionaryInlineAscii =
+          column.isString()
+              && StringHeap.isInlineAscii(dictionary.getWords(), 0, dictionary.getCount());
     }
   }
 
@@ -211,31 +219,18 @@ final class ColumnReader implements AutoCloseable {
     indexes = levels;
   }
 
-  /**
-   * Copies those of {@code rows} that pass the filters to {@code target}, and returns their count.
-   */
-  int filterRows(int[] rows, int count, int[] target) {
-    if (!isDictionaryBlock || !hasDictionaryMatches) {
-      Values values = getValues();
-      if (matches.length <= values.getCount()) {
-        matches = new byte[values.getCount() + 1];
-      }
-      Arrays.fill(matches, 0, values.getCount() + 1, (byte) 1);
-      matchers.forEach(matcher -> matcher.clearFailures(values, isDictionaryBlock, matches));
-      hasDictionaryMatches = isDictionaryBlock;
+  /** Clears the bits of rows that fail the filters, and returns whether any bit remains. */
+  boolean filterRows(long[] selection, int rowCount) {
+    long remainingBits = 0;
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      int end = Math.min(rowCount, start + Long.SIZE);
+      selection[start / Long.SIZE] &=
+          isDictionaryBlock
+              ? filter.matchIds(indexes, start, end)
+              : filter.matchValues(blockValues, indexes, start, end);
+      remainingBits |= selection[start / Long.SIZE];
     }
-    return selectRows(rows, count, indexes, matches, target);
-  }
-
-  private static int selectRows(
-      int[] rows, int count, int[] indexes, byte[] matches, int[] target) {
-    int selectedCount = 0;
-    for (int position = 0; position < count; position++) {
-      int row = rows[position];
-      target[selectedCount] = row;
-      selectedCount += matches[indexes[row]];
-    }
-    return selectedCount;
+    return remainingBits != 0;
   }
 
   /** Returns the error for a failure to decode the open page. */
@@ -248,6 +243,7 @@ final class ColumnReader implements AutoCloseable {
   @Override
   public void close() {
     input.close();
-    levelInput.close(); dictionaryInput.close();
+    levelInput.close();
+    dictionaryInput.close();
   }
 }

@@ -4,8 +4,8 @@ import dev.stagewrite.query.engine.NativeFunction;
 import java.nio.ByteBuffer;
 
 /**
- * Memory from DuckDB's allocator, held as a vector of byte arrays. Unlike a direct buffer, it can be
- * freed at once and does not count towards the JVM's limit, which the HTTP client needs.
+ * Memory from DuckDB's allocator, held as a vector of byte arrays. Unlike a direct buffer, it can
+ * be freed at once and does not count towards the JVM's limit, which the HTTP client needs.
  */
 record NativeBuffer(ByteBuffer vector, ByteBuffer bytes) {
   private static final int UTINYINT_TYPE_ID = 6;

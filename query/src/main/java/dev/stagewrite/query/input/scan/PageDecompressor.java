@@ -2,9 +2,6 @@ package dev.stagewrite.query.input.scan;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.apache.parquet.format.CompressionCodec;
+import org.xerial.snappy.Snappy;
 
 /**
  * Decompresses whole pages into native buffers, which it reuses until it is closed. Decompressing
@@ -21,11 +19,7 @@ import org.apache.parquet.format.CompressionCodec;
  */
 final class PageDecompressor implements AutoCloseable {
   static final Set<CompressionCodec> CODECS =
-      Set.of(
-          CompressionCodec.UNCOMPRESSED,
-          CompressionCodec.ZSTD,
-          CompressionCodec.SNAPPY,
-          CompressionCodec.LZ4_RAW);
+      Set.of(CompressionCodec.UNCOMPRESSED, CompressionCodec.ZSTD, CompressionCodec.SNAPPY);
 
   private final ZstdDecompressCtx zstdContext = new ZstdDecompressCtx();
 
@@ -50,11 +44,13 @@ final class PageDecompressor implements AutoCloseable {
           throw new EOFException("a page extends past the file");
         }
       }
-      int actualBytes = sizeBytes == 0 ? 0 : decompressBytes(codec, input.bytes().flip(), output.bytes());
+      int actualBytes =
+          sizeBytes == 0 ? 0 : decompressBytes(codec, input.bytes().flip(), output.bytes());
       if (actualBytes != sizeBytes) {
-        throw new IOException("a page has " + actualBytes + " bytes; its header states " + sizeBytes);
+        throw new IOException(
+            "a page has " + actualBytes + " bytes; its header states " + sizeBytes);
       }
-      output.bytes().flip();
+      output.bytes().rewind();
       return output;
     } catch (IOException | RuntimeException e) {
       releaseBuffer(output);
@@ -69,14 +65,17 @@ final class PageDecompressor implements AutoCloseable {
     try {
       switch (codec) {
         case ZSTD -> zstdContext.decompress(output, input);
-        case SNAPPY -> new SnappyDecompressor().decompress(input, output);
-        case LZ4_RAW -> new Lz4Decompressor().decompress(input, output);
+        case SNAPPY -> {
+          // The library does not check that its output fits.
+          int length = Snappy.uncompressedLength(input);
+          return length == output.limit() ? Snappy.uncompress(input, output) : length;
+        }
         default -> {
           return input.limit() == output.limit() ? output.put(input).position() : input.limit();
         }
       }
       return output.position();
-    } catch (ZstdException | MalformedInputException | IllegalArgumentException e) {
+    } catch (ZstdException | IOException e) {
       throw new IOException("a " + codec + " page is malformed: " + e.getMessage(), e);
     }
   }
@@ -92,7 +91,9 @@ final class PageDecompressor implements AutoCloseable {
       idleBuffers.remove(index - 1).freeMemory();
     }
     NativeBuffer buffer =
-        isFound ? idleBuffers.remove(index) : NativeBuffer.allocateBuffer(sizeBytes + sizeBytes / 4);
+        isFound
+            ? idleBuffers.remove(index)
+            : NativeBuffer.allocateBuffer(sizeBytes + sizeBytes / 4);
     buffer.bytes().clear().limit(sizeBytes);
     return buffer;
   }

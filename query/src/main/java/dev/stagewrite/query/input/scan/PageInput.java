@@ -1,11 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
 import static java.util.Objects.requireNonNull;
-import io.airlift.compress.Decompressor;
-import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.snappy.SnappyDecompressor;
-import java.io.EOFException;
+
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import java.util.Set;
 import org.apache.parquet.format.CompressionCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +24,19 @@ final class PageInput implements AutoCloseable {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final FileChannel channel; private final PageDecompressor decompressor;
+  private final FileChannel channel;
+  private final PageDecompressor decompressor;
   private byte[] bytes = new byte[PADDING_BYTES];
   private int position;
   private int limit;
 
-/** The bytes of the page that follow {@link #limit}, if there are any. */
-private @Nullable NativeBuffer pending;
+  /** The bytes of the page that follow {@link #limit}, if there are any. */
+  private @Nullable NativeBuffer pending;
 
-PageInput(FileChannel channel, PageDecompressor decompressor) { this.channel = channel; this.decompressor = decompressor; }
+  PageInput(FileChannel channel, PageDecompressor decompressor) {
+    this.channel = channel;
+    this.decompressor = decompressor;
+  }
 
   static long getLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
@@ -46,9 +45,11 @@ PageInput(FileChannel channel, PageDecompressor decompressor) { this.channel = c
   /** Starts reading the {@code storedBytes} at {@code offset}, which hold {@code sizeBytes}. */
   void openRange(long offset, int storedBytes, int sizeBytes, CompressionCodec codec)
       throws IOException {
-close(); position = 0; limit = 0;
-pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
-}
+    close();
+    position = 0;
+    limit = 0;
+    pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
+  }
 
   /**
    * Starts reading a copy of the next {@code length} bytes of {@code source}, and skips them there.
@@ -59,7 +60,7 @@ pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, 
     System.arraycopy(source.bytes, offset, bytes, 0, length);
     position = 0;
     limit = length;
-}
+  }
 
   private void reserveCapacity(int sizeBytes) {
     if (sizeBytes + PADDING_BYTES > bytes.length) {
@@ -96,35 +97,42 @@ pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, 
     }
   }
 
-  void checkRemainingBytes(long length) throws IOException { if (length < 0 || length > countRemainingBytes()) {
+  void checkRemainingBytes(long length) throws IOException {
+    if (length < 0 || length > countRemainingBytes()) {
       throw new IOException(
           "a page has " + countRemainingBytes() + " bytes left, but its values need " + length);
     }
-}
+  }
 
-private void loadBytes(long length) throws IOException { checkRemainingBytes(length); ByteBuffer source = requireNonNull(pending).bytes();
-int count = Math.min(source.remaining(), Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
-reserveCapacity(limit + count);
-source.get(bytes, limit, count);
-limit += count;
-if (!source.hasRemaining()) { close(); }
-}
+  private void loadBytes(long length) throws IOException {
+    checkRemainingBytes(length);
+    ByteBuffer source = requireNonNull(pending).bytes();
+    int count =
+        Math.min(
+            source.remaining(), Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
+    reserveCapacity(limit + count);
+    source.get(bytes, limit, count);
+    limit += count;
+    if (!source.hasRemaining()) {
+      close();
+    }
+  }
 
-/** Reads {@code count} little-endian words, where possible without a copy in the buffer. */
-void readLongs(long[] target, int count) throws IOException {
- int length = Long.BYTES * count;
- ByteBuffer source;
- if (pending != null && length <= countRemainingBytes()) {
-   pending.bytes().position(pending.bytes().position() - (limit - position));
-   limit = position;
-   source = pending.bytes().slice();
-   pending.bytes().position(pending.bytes().position() + length);
- } else {
-   int offset = consumeBytes(length);
-   source = ByteBuffer.wrap(bytes, offset, length);
- }
- source.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(target, 0, count);
-}
+  /** Reads {@code count} little-endian words, where possible without a copy in the buffer. */
+  void readLongs(long[] target, int count) throws IOException {
+    int length = Long.BYTES * count;
+    ByteBuffer source;
+    if (pending != null && length <= countRemainingBytes()) {
+      pending.bytes().position(pending.bytes().position() - (limit - position));
+      limit = position;
+      source = pending.bytes().slice();
+      pending.bytes().position(pending.bytes().position() + length);
+    } else {
+      int offset = consumeBytes(length);
+      source = ByteBuffer.wrap(bytes, offset, length);
+    }
+    source.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(target, 0, count);
+  }
 
   /** Loads and skips {@code length} bytes, and returns the offset of the first. */
   int consumeBytes(long length) throws IOException {
@@ -162,7 +170,9 @@ void readLongs(long[] target, int count) throws IOException {
 
   @Override
   public void close() {
-    if (pending != null) { decompressor.releaseBuffer(pending); pending = null;
+    if (pending != null) {
+      decompressor.releaseBuffer(pending);
+      pending = null;
     }
   }
 }

@@ -1,9 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
-import org.apache.parquet.format.Type;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import org.apache.parquet.format.Type;
 
 /** Decodes the plain encoding of every type but BOOLEAN. */
 final class PlainDecoder implements ValueDecoder {
@@ -20,19 +18,23 @@ final class PlainDecoder implements ValueDecoder {
 
   @Override
   public void readValues(Values target, int count) throws IOException {
-    Type type = column.element().getType(); int storedBytes = column.getStoredBytes();
+    Type type = column.element().getType();
+    int storedBytes = column.getStoredBytes();
     input.checkRemainingBytes((long) count * storedBytes);
     long[] words = target.resetValues(count);
     if (column.isString()) {
       readStrings(words, count);
       target.setStringBytes(input.getBytes());
-} else if (type == Type.INT64 || type == Type.DOUBLE) { input.readLongs(words, count); } else {
-int offset = input.consumeBytes((long) count * storedBytes);
-switch (type) {
-case INT96 -> readInt96Timestamps(input.getBytes(), offset, words, count);
-case FIXED_LEN_BYTE_ARRAY -> readDecimals(input.getBytes(), offset, words, count);
-default -> readIntegers(input.getBytes(), offset, words, count);
-}}
+    } else if (type == Type.INT64 || type == Type.DOUBLE) {
+      input.readLongs(words, count);
+    } else {
+      int offset = input.consumeBytes((long) count * storedBytes);
+      switch (type) {
+        case INT96 -> readInt96Timestamps(input.getBytes(), offset, words, count);
+        case FIXED_LEN_BYTE_ARRAY -> readDecimals(input.getBytes(), offset, words, count);
+        default -> readIntegers(input.getBytes(), offset, words, count);
+      }
+    }
     if (column.isInMilliseconds()) {
       convertMilliseconds(words, count);
     }

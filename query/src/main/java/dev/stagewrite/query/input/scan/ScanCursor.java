@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -30,6 +31,7 @@ final class ScanCursor implements AutoCloseable {
   private final List<ColumnReader> readers = new ArrayList<>();
   private final List<ColumnReader> readersInFilterOrder;
   private final List<VectorWriter> writers = new ArrayList<>();
+  private final long[] selection = new long[BLOCK_ROW_COUNT / Long.SIZE];
   private final int[] filteredRows;
   private int[] selectedRows = ALL_ROWS;
   private int selectedCount;
@@ -39,7 +41,8 @@ final class ScanCursor implements AutoCloseable {
   /** The reader that a failure is attributed to. */
   private ColumnReader activeReader;
 
-  ScanCursor(ScanFile file, List<RowFilter> filters, PageDecompressor decompressor) throws IOException {
+  ScanCursor(ScanFile file, List<RowFilter> filters, PageDecompressor decompressor)
+      throws IOException {
     channel = FileChannel.open(file.getPath());
     rowCount = file.getRowCount();
     chunkCapacity = (int) Math.min(NativeFunction.VECTOR_SIZE.callForLong(), rowCount);
@@ -93,7 +96,7 @@ final class ScanCursor implements AutoCloseable {
   private boolean findRows() throws IOException {
     while (copiedCount == selectedCount) {
       if (nextRow == rowCount) {
-        
+
         return false;
       }
       loadBlock();
@@ -106,19 +109,35 @@ final class ScanCursor implements AutoCloseable {
     for (ColumnReader reader : readers) {
       endRow = Math.min(endRow, reader.seekPage(nextRow));
     }
-    int blockRowCount = (int) (endRow - nextRow);
-    selectedRows = ALL_ROWS;
-    selectedCount = blockRowCount;
+    long firstRow = nextRow;
+    int blockRowCount = (int) (endRow - firstRow);
+    nextRow = endRow;
+    selectedCount = 0;
     copiedCount = 0;
-    for (int index = 0; index < readers.size() && selectedCount > 0; index++) {
-      activeReader = readersInFilterOrder.get(index);
-      activeReader.loadBlock(nextRow, blockRowCount);
-      if (activeReader.hasFilters()) {
-        selectedCount = activeReader.filterRows(selectedRows, selectedCount, filteredRows);
-        selectedRows = filteredRows;
+    int wordCount = (blockRowCount + 63) / 64;
+    Arrays.fill(selection, -1L);
+    selection[wordCount - 1] >>>= -blockRowCount & 63;
+    for (ColumnReader reader : readersInFilterOrder) {
+      activeReader = reader;
+      reader.loadBlock(firstRow, blockRowCount);
+      if (reader.hasFilters() && !reader.filterRows(selection, blockRowCount)) {
+        return;
       }
     }
-    nextRow = endRow;
+    for (int index = 0; index < wordCount; index++) {
+      selectedCount += Long.bitCount(selection[index]);
+    }
+    selectedRows = selectedCount == blockRowCount ? ALL_ROWS : listSelectedRows(wordCount);
+  }
+
+  private int[] listSelectedRows(int wordCount) {
+    int[] rows = filteredRows;
+    for (int index = 0, count = 0; index < wordCount; index++) {
+      for (long mask = selection[index]; mask != 0; mask &= mask - 1) {
+        rows[count++] = Long.SIZE * index + Long.numberOfTrailingZeros(mask);
+      }
+    }
+    return rows;
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
@@ -73,8 +72,13 @@ public final class ScanFile {
     long nextRow = rowCount;
     while (headers.hasNextPage()) {
       PageHeader header = headers.readHeader();
-      if (header.getUncompressed_page_size() < 0 || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size()) > MAXIMUM_BUFFER_BYTES) { throw new IOException("oversized page in column " + column.getName()); }
-Page page = new Page(
+      if (header.getUncompressed_page_size() < 0
+          || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
+              > MAXIMUM_BUFFER_BYTES) {
+        throw new IOException("oversized page in column " + column.getName());
+      }
+      Page page =
+          new Page(
               rowGroup.source(),
               header,
               headers.getBodyOffset(),
@@ -130,7 +134,10 @@ Page page = new Page(
 
   private static long estimateBufferBytes(ScanColumn column, Page page) {
     long sizeBytes = page.header().getUncompressed_page_size();
-long blockCount = page.getEncoding() == Encoding.BYTE_STREAM_SPLIT ? 1 : Math.max(1, page.getRowCount() / ScanCursor.BLOCK_ROW_COUNT);
+    long blockCount =
+        page.getEncoding() == Encoding.BYTE_STREAM_SPLIT
+            ? 1
+            : Math.max(1, page.getRowCount() / ScanCursor.BLOCK_ROW_COUNT);
     long lengthBytes =
         page.getEncoding() == Encoding.DELTA_LENGTH_BYTE_ARRAY ? 8L * page.getRowCount() : 0;
     PageHeader dictionary = page.dictionary() == null ? null : page.dictionary().header();
@@ -141,6 +148,11 @@ long blockCount = page.getEncoding() == Encoding.BYTE_STREAM_SPLIT ? 1 : Math.ma
                 + Integer.toUnsignedLong(dictionary.getDictionary_page_header().getNum_values())
                     * Math.max(8, column.getVectorBytes());
     return sizeBytes / blockCount + lengthBytes + dictionaryBytes;
+  }
+
+  /** Returns whether a scan of this file evaluates one of {@code filters}. */
+  public boolean canApplyAny(List<RowFilter> filters) {
+    return columns.stream().anyMatch(column -> !new ColumnFilter(column, filters).isEmpty());
   }
 
   Path getPath() {

@@ -26,7 +26,8 @@ public final class ScanFunction implements AutoCloseable {
   /** The SQL that returns the rows of the current file. */
   public static final String CALL_SQL = NAME + "()";
 
-  private final PageDecompressor decompressor = new PageDecompressor(); private final List<ScanCursor> cursors = new ArrayList<>();
+  private final PageDecompressor decompressor = new PageDecompressor();
+  private final List<ScanCursor> cursors = new ArrayList<>();
   private @Nullable ScanFile file;
   private List<RowFilter> filters = List.of();
 
@@ -80,9 +81,12 @@ public final class ScanFunction implements AutoCloseable {
     }
   }
 
-  @Override public void close() { decompressor.close(); }
+  @Override
+  public void close() {
+    decompressor.close();
+  }
 
-private <T> T recordFailure(Callable<T> callback) {
+  private <T> T recordFailure(Callable<T> callback) {
     try {
       return callback.call();
     } catch (Exception | OutOfMemoryError e) {
@@ -115,9 +119,7 @@ private <T> T recordFailure(Callable<T> callback) {
             if (!scannedFile.getColumns().equals(info.getBindData())) {
               throw new IllegalStateException("The query was prepared for other columns");
             }
-            ScanCursor cursor =
-                new ScanCursor(
-                    scannedFile, filters, decompressor);
+            ScanCursor cursor = new ScanCursor(scannedFile, filters, decompressor);
             cursors.add(cursor);
             return cursor;
           });

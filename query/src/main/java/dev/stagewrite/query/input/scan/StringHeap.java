@@ -9,7 +9,6 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.util.Arrays;
-import org.duckdb.DuckDBColumnType;
 
 /**
  * Validates the strings of a vector, and moves those that are not inline into one allocation that
@@ -18,7 +17,6 @@ import org.duckdb.DuckDBColumnType;
 final class StringHeap {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final CharBuffer characters = CharBuffer.allocate(1024);
 

@@ -5,7 +5,7 @@ package dev.stagewrite.query.input.scan;
  * A string takes two in DuckDB's layout: a 4-byte length, then up to 12 bytes padded with zeros, or
  * else a 4-byte prefix and the offset of the whole string in {@link #getStringBytes}.
  *
- * <p>The index {@link #getCount} stands for NULL, and its words are zero.
+ * <p>The index {@link #getCount} stands for NULL. As a string it is empty.
  */
 final class Values {
   static final int MAXIMUM_INLINE_BYTES = 12;

@@ -32,10 +32,16 @@ final class VectorWriter {
     int[] indexes = reader.getIndexes();
     if (widthBytes == 16) {
       gatherPairs(values.getWords(), indexes, rows, start, count);
-    } else {
+    } else if (indexes != ScanCursor.ALL_ROWS) {
       gatherWords(values.getWords(), indexes, rows, start, count);
+    } else if (rows != ScanCursor.ALL_ROWS) {
+      gatherWords(values.getWords(), rows, start, count);
+    } else {
+      System.arraycopy(values.getWords(), start, words, rowCount, count);
     }
-    if (strings != null && !StringHeap.isInlineAscii(words, rowCount, rowCount + count)) {
+    if (strings != null
+        && !reader.hasInlineAsciiDictionary()
+        && !StringHeap.isInlineAscii(words, rowCount, rowCount + count)) {
       strings.addStrings(values, indexes, rows, start, count, words, rowCount);
     }
     if (reader.hasNulls()) {
@@ -49,6 +55,14 @@ final class VectorWriter {
     int firstRow = rowCount;
     for (int position = 0; position < count; position++) {
       target[firstRow + position] = source[indexes[rows[start + position]]];
+    }
+  }
+
+  private void gatherWords(long[] source, int[] rows, int start, int count) {
+    long[] target = words;
+    int firstRow = rowCount;
+    for (int position = 0; position < count; position++) {
+      target[firstRow + position] = source[rows[start + position]];
     }
   }
 
@@ -71,7 +85,7 @@ final class VectorWriter {
       int wordIndex = (rowCount + position) / 64;
       long nullBits = 0;
       for (int end = Math.min(count, 64 * wordIndex + 64 - rowCount); position < end; position++) {
-        long nullBit = (nullIndex - 1 - indexes[rows[start + position]]) >>> 31;
+        long nullBit = (nullIndex - 1L - indexes[rows[start + position]]) >>> 63;
         nullBits |= nullBit << (rowCount + position);
       }
       validity[wordIndex] &= ~nullBits;
