@@ -34,7 +34,10 @@ public final class TinyBatchesBenchmark implements Callable<Integer> {
   @Option(names = "--stores", description = "Store nodes.")
   private int storeCount = 3;
 
-  @Option(names = "--slots", description = "The slots of the one worker.")
+  @Option(names = "--workers", description = "Worker processes.")
+  private int workerCount = 1;
+
+  @Option(names = "--slots", description = "The slots of each worker.")
   private int slotCount = Runtime.getRuntime().availableProcessors();
 
   /** Runs the benchmark. */
@@ -45,7 +48,7 @@ public final class TinyBatchesBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     try (SyntheticCluster cluster =
-        new SyntheticCluster(new ClusterSize(storeCount, 1, 1, slotCount))) {
+        new SyntheticCluster(new ClusterSize(storeCount, 1, workerCount, slotCount))) {
       cluster.generateInput(batchCount, 10);
       for (int runIndex = 0; runIndex < runCount; runIndex++) {
         QueryRequest request =

@@ -185,7 +185,7 @@ final class CatalogRoutes {
             })
         .onFailure(
             thrown -> {
-              Failure failure = NodeServer.describeFailure(thrown);
+              Failure failure = Failure.of(thrown);
               boolean isOutage = failure.code() == ErrorCode.STORE_UNAVAILABLE;
               sendError(
                   context,

@@ -86,20 +86,13 @@ final class NodeServer implements AutoCloseable {
    * coordinator.
    */
   static void sendFailure(RoutingContext context, Throwable thrown) {
-    Failure failure = describeFailure(thrown);
+    Failure failure = Failure.of(thrown);
     boolean isRetryable =
         thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
     sendJson(
         context,
         isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? 400 : 500,
         failure);
-  }
-
-  static Failure describeFailure(Throwable thrown) {
-    return Failure.of(
-        thrown instanceof CompletionException && thrown.getCause() != null
-            ? thrown.getCause()
-            : thrown);
   }
 
   Vertx getVertx() {

@@ -15,12 +15,15 @@ import dev.stagewrite.query.execution.Batch;
 import dev.stagewrite.query.execution.BatchRunner;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one assignment on one thread: fetch, compute and stage. Only computing takes a slot, so the
- * attempts of a slot overlap.
+ * Runs one assignment: fetch, compute and stage. Only computing takes a slot, so the attempts of a
+ * slot overlap.
  */
 final class AttemptTask {
   private static final Duration ZOMBIE_POLL_INTERVAL = Duration.ofMillis(200);
@@ -33,6 +36,9 @@ final class AttemptTask {
   private boolean hasReleasedSlot;
   private @Nullable Runnable cancelAction;
   private @Nullable Thread waitingThread;
+
+  /** Present while the attempt waits for a slot. */
+  private @Nullable CompletableFuture<?> queuedResult;
 
   /** A wait that an interrupt ends. */
   private interface Wait {
@@ -73,6 +79,9 @@ final class AttemptTask {
       if (waitingThread != null) {
         waitingThread.interrupt();
       }
+      if (queuedResult != null) {
+        queuedResult.cancel(false);
+      }
       action = cancelAction;
     }
     if (action != null) {
@@ -99,7 +108,7 @@ final class AttemptTask {
             new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes()));
         staged =
             assignment.kind() == Assignment.Kind.ISOLATED
-                ? runIsolated(job, batch)
+                ? callInSlot(() -> runIsolated(job, batch))
                 : runBatch(job, batch);
         listener.accept(
             new WorkerMessage.Report(assignment.id(), staged.orElse(null), null, false));
@@ -120,7 +129,8 @@ final class AttemptTask {
   private Optional<Fragment> runBatch(Job job, Batch batch) {
     setCancelAction(batch::cancel);
     fetchInput(batch);
-    int uploadShare = computeResult(batch);
+    long fetchedAtNanos = System.nanoTime();
+    int uploadShare = callInSlot(() -> computeResult(batch, fetchedAtNanos));
     try {
       while (assignment.kind() == Assignment.Kind.ZOMBIE
           && !job.getStateMachine().readState().state().hasEnded()) {
@@ -133,7 +143,7 @@ final class AttemptTask {
             }
           });
     } finally {
-      resources.uploadMegabytes().release(uploadShare);
+      resources.uploadKilobytes().release(uploadShare);
     }
   }
 
@@ -152,23 +162,17 @@ final class AttemptTask {
   }
 
   /** Computes in a slot, and returns the upload permits that it acquired. */
-  private int computeResult(Batch batch) {
-    long fetchedAtNanos = System.nanoTime();
-    acquireSlot();
-    long computeNanos;
-    int uploadShare;
-    try {
-      long startNanos = System.nanoTime();
-      batch.computeResult();
-      computeNanos = System.nanoTime() - startNanos;
-      // A zombie waits for the end of its job, which must not wait for the zombie's permits.
-      uploadShare =
-          assignment.kind() == Assignment.Kind.ZOMBIE
-              ? 0
-              : resources.getUploadShare(batch.getOutputSizeBytes());
-      awaitCancellably(() -> resources.uploadMegabytes().acquire(uploadShare));
-    } finally {
-      resources.slots().release();
+  private int computeResult(Batch batch, long fetchedAtNanos) {
+    long startNanos = System.nanoTime();
+    batch.computeResult();
+    long computeNanos = System.nanoTime() - startNanos;
+    // A zombie waits for the end of its job, which must not wait for the zombie's permits.
+    int uploadShare =
+        assignment.kind() == Assignment.Kind.ZOMBIE
+            ? 0
+            : resources.getUploadShare(batch.getOutputSizeBytes());
+    if (uploadShare > 0) {
+      awaitCancellably(() -> resources.uploadKilobytes().acquire(uploadShare));
     }
     synchronized (this) {
       hasReleasedSlot = true;
@@ -183,23 +187,38 @@ final class AttemptTask {
   }
 
   private Optional<Fragment> runIsolated(Job job, Batch batch) {
-    acquireSlot();
     try (IsolatedBatch process =
         new IsolatedBatch(
             assignment, resources.scratchDirectory(), resources.settings().slotMemoryBytes())) {
       setCancelAction(process::killProcess);
       process.awaitSuccess(batch.describeInput());
       return job.findFragment(assignment.batchIndex(), null);
-    } finally {
-      resources.slots().release();
     }
   }
 
-  private void acquireSlot() {
-    awaitCancellably(resources.slots()::acquire);
+  /**
+   * Runs {@code step} on a slot's thread, and wraps its failure in a {@link CompletionException}.
+   */
+  private <T> T callInSlot(Supplier<T> step) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     synchronized (this) {
-      hasTakenSlot = true;
+      checkNotCancelled();
+      queuedResult = result;
     }
+    return result
+        .completeAsync(
+            () -> {
+              markSlotTaken();
+              return step.get();
+            },
+            resources.slots())
+        .join();
+  }
+
+  private synchronized void markSlotTaken() {
+    checkNotCancelled();
+    hasTakenSlot = true;
+    queuedResult = null;
   }
 
   private synchronized void setCancelAction(Runnable action) {

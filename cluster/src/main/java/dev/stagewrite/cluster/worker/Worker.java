@@ -14,11 +14,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,7 @@ public final class Worker
   private final ScheduledExecutorService releaserThread =
       Executors.newSingleThreadScheduledExecutor(
           Parallelism.createThreadFactory("stagewrite-releaser"));
+  private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final Object sendLock = new Object();
   private final List<Link> links = new ArrayList<>();
 
@@ -61,7 +65,6 @@ public final class Worker
   private @Nullable Link activeLink;
   private long activeEpoch;
   private boolean needsRegistration;
-  private boolean isSendScheduled;
   private boolean isDraining;
   private long stagedAttemptCount;
   private long failedAttemptCount;
@@ -118,14 +121,16 @@ public final class Worker
 
   /** Returns the current state. */
   public synchronized Status getStatus() {
-    int slotCount = resources.settings().slotCount();
     return new Status(
         resources.settings().name(),
         links.size(),
         activeEpoch,
         isDraining,
-        slotCount,
-        slotCount - resources.slots().availablePermits(),
+        resources.settings().slotCount(),
+        (int)
+            tasks.values().stream()
+                .filter(task -> task.hasTakenSlot() && !task.hasReleasedSlot())
+                .count(),
         tasks.size(),
         resources.runners().countEntries(),
         stagedAttemptCount,
@@ -175,18 +180,21 @@ public final class Worker
     scratch.close();
   }
 
-  private synchronized void applyMessage(Link link, CoordinatorMessage message) {
+  /** Returns the new tasks, which the caller starts outside the monitor. */
+  private synchronized List<AttemptTask> applyMessage(Link link, CoordinatorMessage message) {
+    List<AttemptTask> newTasks = new ArrayList<>();
     if (link.epoch != message.epoch()) {
       link.epoch = message.epoch();
       selectActiveLink();
     }
     if (link.equals(activeLink)) {
-      message.assignments().forEach(this::startTask);
+      message.assignments().forEach(assignment -> addTask(assignment).ifPresent(newTasks::add));
       message.cancelledIds().forEach(this::cancelTask);
       message.endedPlans().forEach(resources.runners()::markEnded);
     } else {
       sendStandbyHeartbeat(link);
     }
+    return newTasks;
   }
 
   private synchronized void selectActiveLink() {
@@ -219,16 +227,26 @@ public final class Worker
         new WorkerMessage(activeEpoch, null, List.of(), List.of(), List.of(), isDraining));
   }
 
-  private synchronized void startTask(Assignment assignment) {
+  private synchronized Optional<AttemptTask> addTask(Assignment assignment) {
     if (isDraining) {
       unsentReports.put(assignment, WorkerMessage.Report.ofReturned(assignment.id()));
       scheduleSend();
-      return;
+      return Optional.empty();
     }
     AttemptTask task =
         new AttemptTask(assignment, resources, this::addComputed, this::addInputSize);
     tasks.put(assignment.id(), task);
-    attemptThreads.execute(() -> task.runAttempt(report -> addReport(assignment, report)));
+    return Optional.of(task);
+  }
+
+  private void startTask(AttemptTask task) {
+    try {
+      attemptThreads.execute(
+          () -> task.runAttempt(report -> addReport(task.getAssignment(), report)));
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug(
+          "{} was not started, because the worker is closed", task.getAssignment().describeBatch());
+    }
   }
 
   private synchronized void cancelTask(long assignmentId) {
@@ -238,36 +256,41 @@ public final class Worker
     }
   }
 
-  private synchronized void addInputSize(WorkerMessage.InputSize inputSize) {
-    unsentInputSizes.add(inputSize);
+  private void addInputSize(WorkerMessage.InputSize inputSize) {
+    synchronized (this) {
+      unsentInputSizes.add(inputSize);
+    }
     if (inputSize.sizeBytes() >= LARGE_INPUT_BYTES) {
       scheduleSend();
     }
   }
 
-  private synchronized void addComputed(WorkerMessage.Computed computed) {
-    unsentComputed.add(computed);
+  private void addComputed(WorkerMessage.Computed computed) {
+    synchronized (this) {
+      unsentComputed.add(computed);
+    }
     scheduleSend();
   }
 
-  private synchronized void addReport(Assignment assignment, WorkerMessage.Report report) {
-    if (tasks.remove(assignment.id()) == null) {
-      return;
+  private void addReport(Assignment assignment, WorkerMessage.Report report) {
+    synchronized (this) {
+      if (tasks.remove(assignment.id()) == null) {
+        return;
+      }
+      if (report.failure() == null) {
+        stagedAttemptCount++;
+      } else {
+        failedAttemptCount++;
+        LOGGER.info("{} failed: {}", assignment.describeBatch(), report.failure().toSingleLine());
+      }
+      unsentReports.put(assignment, report);
     }
-    if (report.failure() == null) {
-      stagedAttemptCount++;
-    } else {
-      failedAttemptCount++;
-      LOGGER.info("{} failed: {}", assignment.describeBatch(), report.failure().toSingleLine());
-    }
-    unsentReports.put(assignment, report);
     scheduleSend();
   }
 
   /** Events that occur before the sender thread runs share one message. */
-  private synchronized void scheduleSend() {
-    if (!isSendScheduled) {
-      isSendScheduled = true;
+  private void scheduleSend() {
+    if (isSendScheduled.compareAndSet(false, true)) {
       ThreadPools.scheduleOnce(senderThread, Duration.ZERO, this::sendMessage);
     }
   }
@@ -277,7 +300,7 @@ public final class Worker
       Link link;
       WorkerMessage message;
       synchronized (this) {
-        isSendScheduled = false;
+        isSendScheduled.set(false);
         link = activeLink;
         if (link == null) {
           return;
@@ -320,7 +343,7 @@ public final class Worker
 
     @Override
     public void receiveMessage(CoordinatorMessage message) {
-      applyMessage(this, message);
+      applyMessage(this, message).forEach(Worker.this::startTask);
     }
 
     @Override

@@ -1,32 +1,35 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.table.Environment;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /**
  * What the attempts of one worker share.
  *
- * @param slots one permit for each attempt that may compute
+ * @param slots one thread for each attempt that may compute; unlike a semaphore, it starts the next
+ *     attempt without waking a thread (journal/tiny-batches.md)
  * @param fetchMegabytes lets each slot fetch one large batch at a time, so that at a job's start
  *     the prefetched batches do not delay the first ones
- * @param uploadMegabytes bounds the results that wait for the store; an attempt keeps its slot
+ * @param uploadKilobytes bounds the results that wait for the store; an attempt keeps its slot
  *     until it has its share
  */
 record WorkerResources(
     WorkerSettings settings,
     Path scratchDirectory,
     RunnerCache runners,
-    Semaphore slots,
+    Executor slots,
     Semaphore fetchMegabytes,
-    Semaphore uploadMegabytes) {
+    Semaphore uploadKilobytes) {
   private static final int FETCH_MEGABYTES_PER_SLOT = 128;
-  private static final int UPLOAD_MEGABYTES_PER_SLOT = 128;
+  private static final int UPLOAD_KILOBYTES_PER_SLOT = 128_000;
 
   private static final int HEAP_DIVISOR = 4;
 
   /** Limits the number of concurrent uploads of tiny results, each of which has a thread. */
-  private static final int MINIMUM_UPLOAD_MEGABYTES = 2;
+  private static final int UPLOADS_PER_SLOT = 32;
 
   static WorkerResources of(
       Environment environment, WorkerSettings settings, Path scratchDirectory) {
@@ -34,7 +37,7 @@ record WorkerResources(
         settings,
         scratchDirectory,
         new RunnerCache(environment, scratchDirectory, settings.slotMemoryBytes()),
-        new Semaphore(settings.slotCount(), true),
+        ThreadPools.createBoundedExecutor("stagewrite-slot", settings.slotCount()),
         new Semaphore(settings.slotCount() * FETCH_MEGABYTES_PER_SLOT, true),
         new Semaphore(getUploadCapacity(settings), true));
   }
@@ -48,14 +51,14 @@ record WorkerResources(
   private static int getUploadCapacity(WorkerSettings settings) {
     return (int)
         Math.min(
-            (long) settings.slotCount() * UPLOAD_MEGABYTES_PER_SLOT,
-            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1_000_000);
+            (long) settings.slotCount() * UPLOAD_KILOBYTES_PER_SLOT,
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1000);
   }
 
-  /** Returns the permits of {@code uploadMegabytes} that a result takes. */
+  /** Returns the permits of {@code uploadKilobytes} that a result takes. */
   int getUploadShare(long sizeBytes) {
-    return (int)
-        Math.min(
-            getUploadCapacity(settings), Math.max(MINIMUM_UPLOAD_MEGABYTES, sizeBytes / 1_000_000));
+    int capacity = getUploadCapacity(settings);
+    int minimumShare = capacity / (UPLOADS_PER_SLOT * settings.slotCount());
+    return (int) Math.min(capacity, Math.max(minimumShare, sizeBytes / 1000));
   }
 }
