@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import java.util.Arrays;
 import dev.stagewrite.store.peer.Operation;
 import java.io.IOException;
 import java.util.Comparator;
@@ -36,6 +37,8 @@ final class FollowerAppender extends LogAppenderBase {
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long HEARTBEAT_INTERVAL_MILLIS = 250;
   private static final long LIVENESS_INTERVAL_MILLIS = 200;
+  private static final long DEFERRAL_POLL_MILLIS = 5;
+  private static final int DEFERRAL_POLL_LIMIT = 6;
   private final Semaphore wakeUps = new Semaphore(0);
   private final RaftTransport transport;
   private final int followerIndex;
@@ -80,7 +83,9 @@ final class FollowerAppender extends LogAppenderBase {
         if (snapshot != null) {
           sendSnapshot(snapshot);
         } else if (hasAppendEntries() || getMillisUntilHeartbeat() <= 0) {
-          sendEntries();
+          if (sendEntries()) {
+            deferRedundantEntries();
+          }
         } else {
           wakeUps.tryAcquire(getMillisUntilHeartbeat(), TimeUnit.MILLISECONDS);
         }
@@ -97,30 +102,57 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
+  /**
+   * A commit needs only the faster follower, so the other one gets its entries in larger requests,
+   * with fewer fsyncs. Returns as soon as the faster follower makes no progress for one poll.
+   */
+  private void deferRedundantEntries() throws InterruptedException {
+    long previousIndex = getHighestMatchIndex();
+    for (int pollCount = 0; pollCount < DEFERRAL_POLL_LIMIT; pollCount++) {
+      Thread.sleep(DEFERRAL_POLL_MILLIS);
+      long highestIndex = getHighestMatchIndex();
+      if (highestIndex <= previousIndex) {
+        return;
+      }
+      previousIndex = highestIndex;
+    }
+  }
+
+  private long getHighestMatchIndex() {
+    long[] indexes = getServer().getInfo().getFollowerMatchIndices();
+    return indexes == null ? RaftLog.INVALID_LOG_INDEX : Arrays.stream(indexes).max().orElseThrow();
+  }
+
   private long getMillisUntilHeartbeat() {
     return HEARTBEAT_INTERVAL_MILLIS - getFollower().getLastRpcResponseTime().elapsedTimeMs();
   }
 
-  private void sendEntries() throws IOException, ExecutionException, InterruptedException {
-    resetHeartbeatTrigger();
+  /**
+   * Returns whether this follower is the redundant one: it has received all entries that were
+   * waiting, but the other follower had acknowledged them first.
+   */
+  private boolean sendEntries() throws IOException, ExecutionException, InterruptedException {
+    long lastIndex = getRaftLog().getNextIndex() - 1;
     AppendEntriesRequestProto request = buildRequest();
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
-    getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
     switch (reply.getResult()) {
       case SUCCESS -> {
         if (request.getEntriesCount() > 0) {
+          boolean redundant = getHighestMatchIndex() >= reply.getMatchIndex();
           getFollower().updateMatchIndex(reply.getMatchIndex());
           getFollower().setNextIndex(reply.getMatchIndex() + 1);
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+          return redundant && reply.getMatchIndex() >= lastIndex;
         }
       }
       case INCONSISTENCY ->
           getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       default -> rejectLeadership(reply.getTerm());
     }
+    return false;
   }
 
   private AppendEntriesRequestProto buildRequest() throws IOException {

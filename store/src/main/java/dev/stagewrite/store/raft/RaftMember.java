@@ -52,7 +52,7 @@ public final class RaftMember implements AutoCloseable {
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 3000;
   // Writes wait during a transfer.
   private static final long TRANSFER_TIMEOUT_MILLIS = 700;
-  private static final long TRANSFER_LAG_LIMIT_ENTRIES = 64;
+  private static final long TRANSFER_LAG_LIMIT_ENTRIES = 256;
   private final int groupIndex;
   private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
