@@ -1,5 +1,8 @@
 package dev.stagewrite.store.raft;
 
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.util.function.CheckedSupplier;
 import dev.stagewrite.store.peer.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +33,7 @@ final class MessageReceiver implements AutoCloseable {
   private final RecoveryGate gate;
   private final ElectionTimer timer;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
+  private CompletableFuture<?> lastReply = CompletableFuture.completedFuture(null);
 
   MessageReceiver(
       RaftServer.Division division,
@@ -44,24 +48,49 @@ final class MessageReceiver implements AutoCloseable {
   }
 
   /** Returns the encoded reply. */
-  CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          timer.suspendTimer();
-          try {
-            return processMessage(operation, content).toByteArray();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          } finally {
-            timer.resumeTimer();
-          }
-        },
-        executor);
+  synchronized CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
+    CompletableFuture<byte[]> reply =
+        lastReply
+            .handle((previous, failure) -> content)
+            .thenCompose(
+                message -> {
+                  timer.suspendTimer();
+                  return callUnchecked(() -> startMessage(operation, message));
+                })
+            .whenComplete((message, failure) -> timer.resumeTimer())
+            .thenApply(MessageLite::toByteArray);
+    lastReply = reply;
+    return reply;
+  }
+
+  private CompletableFuture<MessageLite> startMessage(Operation operation, byte[] content)
+      throws IOException {
+    if (operation != Operation.APPEND_ENTRIES) {
+      return CompletableFuture.supplyAsync(
+          () -> callUnchecked(() -> processMessage(operation, content)), executor);
+    }
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
+    DivisionInfo info = division.getInfo();
+    // Ratis blocks only to change its role or to save a new term.
+    boolean mayBlock = !info.isFollower() || info.getCurrentTerm() != request.getLeaderTerm();
+    RaftServerAsynchronousProtocol protocol = (RaftServerAsynchronousProtocol) division;
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            unused -> callUnchecked(() -> protocol.appendEntriesAsync(request)),
+            mayBlock ? executor : Runnable::run)
+        .thenApply(this::checkReply);
+  }
+
+  private static <T> T callUnchecked(CheckedSupplier<T, IOException> call) {
+    try {
+      return call.get();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private MessageLite processMessage(Operation operation, byte[] content) throws IOException {
     return switch (operation) {
-      case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(content));
       case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(content));
       case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(content));
       case START_ELECTION ->
@@ -70,14 +99,12 @@ final class MessageReceiver implements AutoCloseable {
     };
   }
 
-  private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
-      throws IOException {
-    AppendEntriesReplyProto reply = server.appendEntries(request);
+  private MessageLite checkReply(AppendEntriesReplyProto reply) {
     if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       timer.resetTimer();
     }
     if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
-      throw new IOException("entry " + reply.getMatchIndex() + " is not durable");
+      throw new IllegalStateException("entry " + reply.getMatchIndex() + " is not durable");
     }
     return reply;
   }

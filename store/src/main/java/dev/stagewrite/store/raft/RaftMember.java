@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import org.apache.ratis.protocol.RaftClientReply;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
@@ -65,7 +66,6 @@ public final class RaftMember implements AutoCloseable {
   private final SegmentDirectorySync segmentSync;
   private final ElectionTimer timer = new ElectionTimer();
   private final MessageReceiver receiver;
-  private final ExecutorService leaderExecutor = Executors.newSingleThreadExecutor();
   private volatile boolean leaderUnreachable;
 
   RaftMember(
@@ -150,28 +150,24 @@ public final class RaftMember implements AutoCloseable {
             .setType(RaftClientRequest.writeRequestType())
             .build();
     // The server would pass the request to a further thread and block until that one has run.
-    return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(
-            unused -> {
-              try {
-                return ((RaftClientAsynchronousProtocol) division)
-                    .submitClientRequestAsync(request);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            },
-            leaderExecutor)
-        .thenApply(
-            reply -> {
-              if (!reply.isSuccess()) {
-                throw Failures.convertFailure(reply.getException());
-              }
-              if (reply.getMessage().getContent().isEmpty()) {
-                throw Failures.createUnavailable(
-                    "the replica of group " + groupIndex + " failed before it applied the batch");
-              }
-              return reply.getMessage().getContent().toByteArray();
-            });
+    try {
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .thenApply(this::getSession);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private byte[] getSession(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw Failures.convertFailure(reply.getException());
+    }
+    if (reply.getMessage().getContent().isEmpty()) {
+      throw Failures.createUnavailable(
+          "the replica of group " + groupIndex + " failed before it applied the batch");
+    }
+    return reply.getMessage().getContent().toByteArray();
   }
 
   /**
@@ -384,7 +380,6 @@ public final class RaftMember implements AutoCloseable {
   @Override
   public void close() throws IOException {
     receiver.close();
-    leaderExecutor.shutdown();
     RatisInternals.closeDivision(division);
     server.close();
     stateMachine.close();

@@ -26,6 +26,7 @@ import org.rocksdb.RocksDBException;
 public final class Database implements AutoCloseable {
   // A snapshot flushes the write buffer while applies wait, so the buffer is small.
   private static final long WRITE_BUFFER_BYTES = 16L << 20;
+  private static final double WRITE_BUFFER_BLOOM_RATIO = 0.01;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /** Work on the open database. */
@@ -40,6 +41,8 @@ public final class Database implements AutoCloseable {
           .setCreateIfMissing(true)
           .setWriteBufferSize(WRITE_BUFFER_BYTES)
           .setMaxWriteBufferNumber(4)
+          .setMemtableWholeKeyFiltering(true)
+          .setMemtablePrefixBloomSizeRatio(WRITE_BUFFER_BLOOM_RATIO)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setAvoidFlushDuringShutdown(true)
           .setAllowFAllocate(false)
