@@ -1,8 +1,8 @@
 package dev.stagewrite.store.raft;
 
-import java.util.Arrays;
 import dev.stagewrite.store.peer.Operation;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,5 @@
 package dev.stagewrite.store.raft;
 
-import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
-import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.util.function.CheckedSupplier;
 import dev.stagewrite.store.peer.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,10 +14,13 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Passes the Raft messages of other members to Ratis, one at a time, because Ratis acknowledges a

@@ -33,6 +33,10 @@ final class GroupClient {
   private static final int FIELD_OVERHEAD_BYTES = 192;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final long PROBE_RETRY_MILLIS = 50;
+
+  /** Limits a node's idle probes, which would otherwise grow with the number of groups. */
+  private static final int GROUPS_PER_PROBE_INTERVAL = 8;
+
   private final Context context;
   private final int nodeIndex;
   private final @Nullable LocalGroup localGroup;
@@ -43,6 +47,9 @@ final class GroupClient {
   /** An empty request only causes a batch to be sent. */
   private final Batcher<List<Mutation>, List<Outcome>> writes;
 
+  private final int intervalsPerIdleProbe;
+  private long probeIntervalIndex;
+
   GroupClient(
       Context context,
       Topology topology,
@@ -52,6 +59,9 @@ final class GroupClient {
     this.context = context;
     this.localGroup = localGroup;
     nodeIndex = topology.nodeIndex();
+    intervalsPerIdleProbe =
+        localGroup == null ? 1 + (topology.getNodeCount() - 1) / GROUPS_PER_PROBE_INTERVAL : 1;
+    probeIntervalIndex = groupIndex;
     leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
     session = new WriterSession(nodeIndex, leader);
     reads = new Batcher<>(context, key -> 1, READ_BATCH_KEY_LIMIT, keys -> sendRead(keys, null));
@@ -67,7 +77,7 @@ final class GroupClient {
   void startProbing() {
     context.runOnContext(
         unused ->
-            (session.needsUpdate() ? writes.submitRequest(List.of()) : sendRead(List.of(), null))
+            sendProbe()
                 .onComplete(
                     result ->
                         context
@@ -75,6 +85,15 @@ final class GroupClient {
                             .setTimer(
                                 result.succeeded() ? PROBE_INTERVAL_MILLIS : PROBE_RETRY_MILLIS,
                                 timer -> startProbing())));
+  }
+
+  private Future<?> sendProbe() {
+    if (session.needsUpdate()) {
+      return writes.submitRequest(List.of());
+    }
+    return leader.hasOutage() || ++probeIntervalIndex % intervalsPerIdleProbe == 0
+        ? sendRead(List.of(), null)
+        : Future.succeededFuture();
   }
 
   boolean isAvailable() {
