@@ -13,10 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.io.FileAppender;
-import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.iceberg.parquet.ParquetUtil;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
@@ -30,49 +37,110 @@ public final class ParquetOutput implements Closeable {
    * A small dictionary limit makes a high-cardinality column fall back to plain encoding early. See
    * journal/spark-connector.md.
    */
-  private static final Map<String, String> WRITER_PROPERTIES =
-      Map.of(
-          TableProperties.PARQUET_COMPRESSION,
-          "zstd",
-          TableProperties.PARQUET_COMPRESSION_LEVEL,
-          "1",
-          TableProperties.PARQUET_DICT_SIZE_BYTES,
-          "32768");
+  private static final int DICTIONARY_LIMIT_BYTES = 32 * 1024;
+
+  private static final int ROW_GROUP_SIZE_BYTES = 128 * 1024 * 1024;
+  private static final int SIZE_CHECK_INTERVAL_ROWS = 128;
+  private static final ParquetProperties PROPERTIES =
+      ParquetProperties.builder()
+          .withDictionaryPageSize(DICTIONARY_LIMIT_BYTES)
+          .withSizeStatisticsEnabled(false)
+          .build();
 
   private final Path path;
   private final Schema schema;
-  private final FileAppender<InternalRow> appender;
+  private final MessageType messageType;
+  private final int rowGroupSizeBytes;
+  private final RowEncoder encoder;
+  private final ParquetFileWriter fileWriter;
+  private final PageCompressor compressor;
+  private @Nullable RowGroup rowGroup;
+  private long flushedBytes;
+
+  /** The buffered pages of the rows that are not in the file yet. */
+  private final class RowGroup {
+    private final ColumnChunkPageWriteStore pages =
+        new ColumnChunkPageWriteStore(
+            compressor,
+            messageType,
+            PROPERTIES.getAllocator(),
+            PROPERTIES.getColumnIndexTruncateLength());
+    private final ColumnWriteStore columns = PROPERTIES.newColumnWriteStore(messageType, pages);
+    private long rowCount;
+  }
 
   /**
    * Starts a file at {@code path} for rows of {@code sparkSchema}, whose columns are matched to
    * {@code schema} by name.
    */
   public ParquetOutput(Path path, Schema schema, StructType sparkSchema) throws IOException {
+    this(path, schema, sparkSchema, ROW_GROUP_SIZE_BYTES);
+  }
+
+  ParquetOutput(Path path, Schema schema, StructType sparkSchema, int rowGroupSizeBytes)
+      throws IOException {
     this.path = path;
     this.schema = schema;
-    this.appender =
-        Parquet.write(org.apache.iceberg.Files.localOutput(path.toFile()))
-            .schema(schema)
-            .setAll(WRITER_PROPERTIES)
-            .createWriterFunc(messageType -> new RowEncoder(schema, sparkSchema, messageType))
-            .build();
+    this.messageType = ParquetSchemaUtil.convert(schema, "table");
+    this.rowGroupSizeBytes = rowGroupSizeBytes;
+    this.encoder = new RowEncoder(schema, sparkSchema, messageType);
+    // Not Iceberg's appender, which parses Hadoop's default configuration for every file.
+    this.fileWriter =
+        new ParquetFileWriter(
+            new LocalOutputFile(path),
+            messageType,
+            ParquetFileWriter.Mode.CREATE,
+            rowGroupSizeBytes,
+            /* maxPaddingSize= */ 0,
+            /* encryptionProperties= */ null,
+            PROPERTIES);
+    fileWriter.start();
+    this.compressor = new PageCompressor();
   }
 
   /** Encodes a row, which the caller may reuse afterwards. */
-  public void appendRow(InternalRow row) {
-    appender.add(row);
+  public void appendRow(InternalRow row) throws IOException {
+    if (rowGroup == null) {
+      rowGroup = new RowGroup();
+      encoder.setColumnStore(rowGroup.columns);
+    }
+    encoder.encodeRow(row);
+    rowGroup.columns.endRecord();
+    if (++rowGroup.rowCount % SIZE_CHECK_INTERVAL_ROWS == 0
+        && rowGroup.columns.getBufferedSize() >= rowGroupSizeBytes) {
+      flushRowGroup();
+    }
+  }
+
+  private void flushRowGroup() throws IOException {
+    if (rowGroup != null) {
+      fileWriter.startBlock(rowGroup.rowCount);
+      rowGroup.columns.flush();
+      rowGroup.pages.flushToFileWriter(fileWriter);
+      fileWriter.endBlock();
+      rowGroup = null;
+      flushedBytes = fileWriter.getPos();
+    }
   }
 
   /** Returns an estimate of the file's size. */
   public long getSizeBytes() {
-    return appender.length();
+    return flushedBytes + (rowGroup == null ? 0 : rowGroup.columns.getBufferedSize());
   }
 
   /** Finishes the file and writes it to the store as part of {@code attempt}. */
   public StagedFile upload(Attempt attempt, List<@Nullable ByteBuffer> partitionValues)
       throws IOException {
-    appender.close();
-    Metrics metrics = appender.metrics();
+    FileMetrics metrics = finishFile(partitionValues);
+    return attempt.writeFile(Payload.ofFile(path), metrics);
+  }
+
+  FileMetrics finishFile(List<@Nullable ByteBuffer> partitionValues) throws IOException {
+    flushRowGroup();
+    fileWriter.end(Map.of("iceberg.schema", SchemaParser.toJson(schema)));
+    Metrics metrics =
+        ParquetUtil.footerMetrics(
+            fileWriter.getFooter(), encoder.getFloatingPointMetrics(), MetricsConfig.getDefault());
     List<FileMetrics.Column> columns =
         new TreeSet<>(schema.idToName().keySet())
             .stream()
@@ -88,16 +156,16 @@ public final class ParquetOutput implements Closeable {
                             metrics.lowerBounds().get(id),
                             metrics.upperBounds().get(id)))
                 .toList();
-    return attempt.writeFile(
-        Payload.ofFile(path),
-        new FileMetrics(metrics.recordCount(), partitionValues, columns, appender.splitOffsets()));
+    return new FileMetrics(
+        metrics.recordCount(), partitionValues, columns, ParquetUtil.getSplitOffsets(fileWriter.getFooter()));
   }
 
-  /** Releases the encoder and deletes the temporary file. */
+  /** Discards the buffered rows and deletes the temporary file. */
   @Override
   public void close() throws IOException {
+    compressor.release();
     try {
-      appender.close();
+      fileWriter.close();
     } finally {
       Files.deleteIfExists(path);
     }

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.parquet.ParquetValueWriter;
-import org.apache.iceberg.parquet.TripleWriter;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
@@ -21,7 +19,7 @@ import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructType;
 
 /** Splits Spark rows into Parquet columns with repetition and definition levels, without boxing. */
-final class RowEncoder implements ParquetValueWriter<InternalRow> {
+final class RowEncoder {
   private final Schema schema;
   private final List<ColumnDescriptor> descriptors;
   private final List<LeafEncoder> leaves = new ArrayList<>();
@@ -135,24 +133,15 @@ final class RowEncoder implements ParquetValueWriter<InternalRow> {
     }
   }
 
-  @Override
-  public void write(int repetitionLevel, InternalRow row) {
-    root.encodeFields(row, repetitionLevel);
+  void encodeRow(InternalRow row) {
+    root.encodeFields(row, /* repetitionLevel= */ 0);
   }
 
-  /** Only an enclosing writer needs the columns, and this one is the root. */
-  @Override
-  public List<TripleWriter<?>> columns() {
-    return List.of();
-  }
-
-  @Override
-  public void setColumnStore(ColumnWriteStore store) {
+  void setColumnStore(ColumnWriteStore store) {
     leaves.forEach(leaf -> leaf.setColumnStore(store));
   }
 
-  @Override
-  public Stream<FieldMetrics<?>> metrics() {
+  Stream<FieldMetrics<?>> getFloatingPointMetrics() {
     return leaves.stream().flatMap(LeafEncoder::getFloatingPointMetrics);
   }
 }
