@@ -123,8 +123,8 @@ final class ConnectorTest {
             spark
                 .sql(
                     """
-        SELECT * FROM VALUES (3, 'b', DOUBLE('NaN'), named_struct('x', 1.5F)), (-1, 'a', 0.0D, NULL),
-          (NULL, NULL, DOUBLE('-0.0'), named_struct('x', NULL)) AS t(id, name, amount, record)
+        SELECT * FROM VALUES (3, 'b', DOUBLE('NaN'), named_struct('x', 1.5F), 0.0D), (-1, 'a', 1D, NULL, DOUBLE('-0.0')),
+          (NULL, NULL, 2D, named_struct('x', NULL), NULL) AS t(id, name, amount, record, zero)
         """)
                 .coalesce(1),
             "overwrite")
@@ -133,8 +133,9 @@ final class ConnectorTest {
     // Value, null and NaN counts, then the bounds.
     Function<String, String> describeColumn =
         name -> metrics.<Row>getAs(name).mkString(" ").replaceFirst("\\d+ ", "");
-    assertThat(Stream.of("id", "name", "amount", "record.x").map(describeColumn))
-        .containsExactly("3 1 null -1 3", "3 1 null a b", "3 0 1 -0.0 0.0", "3 2 0 1.5 1.5");
+    assertThat(Stream.of("id", "name", "amount", "record.x", "zero").map(describeColumn))
+        .containsExactly(
+            "3 1 null -1 3", "3 1 null a b", "3 0 1 null null", "3 2 0 1.5 1.5", "3 1 0 -0.0 0.0");
   }
 
   @Test

@@ -5,10 +5,9 @@ import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
 import org.apache.iceberg.util.DecimalUtil;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.types.ByteType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
@@ -16,6 +15,7 @@ import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.ShortType;
 import org.apache.spark.sql.types.StringType;
+import org.apache.spark.unsafe.Platform;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /** Encodes the values of one Parquet column. */
@@ -27,7 +27,7 @@ final class LeafEncoder {
   private final int level;
 
   @SuppressWarnings("NullAway.Init") // Set before the first row of each row group.
-  private ColumnWriter writer;
+  private ColumnChunkWriter writer;
 
   private long nullCount;
   private long nanCount;
@@ -43,8 +43,8 @@ final class LeafEncoder {
     this.level = descriptor.getMaxDefinitionLevel();
   }
 
-  void setColumnStore(ColumnWriteStore store) {
-    writer = store.getColumnWriter(descriptor);
+  void setWriter(ColumnChunkWriter chunkWriter) {
+    writer = chunkWriter;
   }
 
   void encodeNull(int repetitionLevel, int definitionLevel) {
@@ -53,7 +53,7 @@ final class LeafEncoder {
           "Column '%s' is required, but a row holds NULL", columnName);
     }
     nullCount++;
-    writer.writeNull(repetitionLevel, definitionLevel);
+    writer.appendNull(repetitionLevel, definitionLevel);
   }
 
   /**
@@ -77,27 +77,31 @@ final class LeafEncoder {
       return (parent, ordinal, repetition) -> encodeFloat(parent.getFloat(ordinal), repetition);
     }
     if (type instanceof StringType) {
-      return (parent, ordinal, repetition) ->
-          encodeString(parent.getUTF8String(ordinal), repetition);
+      return this::encodeString;
     }
     return switch (physicalType) {
       case BOOLEAN ->
           (parent, ordinal, repetition) ->
-              writer.write(parent.getBoolean(ordinal), repetition, level);
+              writer.startValue(repetition).appendBoolean(parent.getBoolean(ordinal));
       case INT32 ->
-          (parent, ordinal, repetition) -> writer.write(parent.getInt(ordinal), repetition, level);
+          (parent, ordinal, repetition) ->
+              writer.startValue(repetition).appendInteger(parent.getInt(ordinal));
       case INT64 ->
-          (parent, ordinal, repetition) -> writer.write(parent.getLong(ordinal), repetition, level);
+          (parent, ordinal, repetition) ->
+              writer.startValue(repetition).appendLong(parent.getLong(ordinal));
       case DOUBLE ->
           (parent, ordinal, repetition) -> {
             double value = parent.getDouble(ordinal);
             updateBounds(value);
-            writer.write(value, repetition, level);
+            writer.startValue(repetition).appendLong(Double.doubleToLongBits(value));
           };
       case BINARY ->
-          (parent, ordinal, repetition) ->
-              writer.write(
-                  Binary.fromReusedByteArray(parent.getBinary(ordinal)), repetition, level);
+          (parent, ordinal, repetition) -> {
+            byte[] value = parent.getBinary(ordinal);
+            writer
+                .startValue(repetition)
+                .appendBinary(value, Platform.BYTE_ARRAY_OFFSET, value.length);
+          };
       case FLOAT, INT96, FIXED_LEN_BYTE_ARRAY ->
           throw new IllegalArgumentException(
               "Column '"
@@ -111,60 +115,67 @@ final class LeafEncoder {
 
   private void encodeInteger(int value, int repetitionLevel) {
     if (physicalType == PrimitiveTypeName.INT64) {
-      writer.write((long) value, repetitionLevel, level);
+      writer.startValue(repetitionLevel).appendLong(value);
     } else {
-      writer.write(value, repetitionLevel, level);
+      writer.startValue(repetitionLevel).appendInteger(value);
     }
   }
 
   private void encodeFloat(float value, int repetitionLevel) {
     updateBounds(value);
     if (physicalType == PrimitiveTypeName.DOUBLE) {
-      writer.write((double) value, repetitionLevel, level);
+      writer.startValue(repetitionLevel).appendLong(Double.doubleToLongBits(value));
     } else {
-      writer.write(value, repetitionLevel, level);
+      writer.startValue(repetitionLevel).appendInteger(Float.floatToIntBits(value));
     }
   }
 
   private RowEncoder.ValueEncoder createDecimalEncoder(int precision, int scale) {
     if (physicalType == PrimitiveTypeName.INT32) {
       return (parent, ordinal, repetition) ->
-          writer.write(
-              Math.toIntExact(parent.getDecimal(ordinal, precision, scale).toUnscaledLong()),
-              repetition,
-              level);
+          writer
+              .startValue(repetition)
+              .appendInteger(
+                  Math.toIntExact(parent.getDecimal(ordinal, precision, scale).toUnscaledLong()));
     }
     if (physicalType == PrimitiveTypeName.INT64) {
       return (parent, ordinal, repetition) ->
-          writer.write(
-              parent.getDecimal(ordinal, precision, scale).toUnscaledLong(), repetition, level);
+          writer
+              .startValue(repetition)
+              .appendLong(parent.getDecimal(ordinal, precision, scale).toUnscaledLong());
     }
     byte[] buffer = new byte[descriptor.getPrimitiveType().getTypeLength()];
     return (parent, ordinal, repetition) ->
-        writer.write(
-            Binary.fromReusedByteArray(
+        writer
+            .startValue(repetition)
+            .appendFixedBytes(
                 DecimalUtil.toReusedFixLengthBytes(
                     precision,
                     scale,
                     parent.getDecimal(ordinal, precision, scale).toJavaBigDecimal(),
-                    buffer)),
-            repetition,
-            level);
+                    buffer));
   }
 
   /** Spark allows any bytes in a string; Parquet readers and Iceberg's bounds require UTF-8. */
-  private void encodeString(UTF8String value, int repetitionLevel) {
-    byte[] bytes = value.getBytes();
-    int combinedBits = 0;
-    for (byte item : bytes) {
-      combinedBits |= item;
+  private void encodeString(SpecializedGetters parent, int ordinal, int repetitionLevel) {
+    PlainValues values = writer.startValue(repetitionLevel);
+    int length;
+    if (parent instanceof UnsafeRow row) {
+      // Avoids a UTF8String, whose constructor writes volatile fields.
+      long offsetAndLength = row.getLong(ordinal);
+      length = (int) offsetAndLength;
+      values.appendBinary(
+          row.getBaseObject(), row.getBaseOffset() + (offsetAndLength >> Integer.SIZE), length);
+    } else {
+      UTF8String value = parent.getUTF8String(ordinal);
+      length = value.numBytes();
+      values.appendBinary(value.getBaseObject(), value.getBaseOffset(), length);
     }
-    if (combinedBits < 0 && !value.isValid()) {
+    if (!values.endsWithAscii(length) && !parent.getUTF8String(ordinal).isValid()) {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' holds a string that is not valid UTF-8. Cast it to BINARY, or apply make_valid_utf8",
           columnName);
     }
-    writer.write(Binary.fromReusedByteArray(bytes), repetitionLevel, level);
   }
 
   /** {@code Math.min} and {@code Math.max} order -0.0 before 0.0, as Iceberg does. */
@@ -179,14 +190,15 @@ final class LeafEncoder {
   }
 
   /**
-   * Returns the statistics that the Parquet footer lacks: the NaN count, and bounds without NaN.
+   * Returns the statistics that the Parquet footer lacks. A column with a NaN has no bounds: Spark
+   * orders NaN above every number, but would skip the file for {@code column > maximum}.
    */
   Stream<FieldMetrics<?>> getFloatingPointMetrics() {
     if (physicalType != PrimitiveTypeName.FLOAT && physicalType != PrimitiveTypeName.DOUBLE) {
       return Stream.empty();
     }
     long valueCount = nullCount + nanCount + numberCount;
-    if (numberCount == 0) {
+    if (numberCount == 0 || nanCount > 0) {
       return Stream.of(new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount));
     }
     return Stream.of(

@@ -18,7 +18,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.parquet.ParquetUtil;
-import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -33,24 +32,13 @@ import org.jspecify.annotations.Nullable;
  * temporary file.
  */
 public final class ParquetOutput implements Closeable {
-  /**
-   * A small dictionary limit makes a high-cardinality column fall back to plain encoding early. See
-   * journal/spark-connector.md.
-   */
-  private static final int DICTIONARY_LIMIT_BYTES = 32 * 1024;
-
   private static final int ROW_GROUP_SIZE_BYTES = 128 * 1024 * 1024;
   private static final int SIZE_CHECK_INTERVAL_ROWS = 128;
-  private static final ParquetProperties PROPERTIES =
-      ParquetProperties.builder()
-          .withDictionaryPageSize(DICTIONARY_LIMIT_BYTES)
-          .withSizeStatisticsEnabled(false)
-          .build();
+  private static final ParquetProperties PROPERTIES = ParquetProperties.builder().build();
 
   private final Path path;
   private final Schema schema;
   private final MessageType messageType;
-  private final int rowGroupSizeBytes;
   private final RowEncoder encoder;
   private final ParquetFileWriter fileWriter;
   private final PageCompressor compressor;
@@ -65,8 +53,19 @@ public final class ParquetOutput implements Closeable {
             messageType,
             PROPERTIES.getAllocator(),
             PROPERTIES.getColumnIndexTruncateLength());
-    private final ColumnWriteStore columns = PROPERTIES.newColumnWriteStore(messageType, pages);
+    private final ColumnChunkWriter[] columns =
+        messageType.getColumns().stream()
+            .map(column -> new ColumnChunkWriter(column, pages.getPageWriter(column), PROPERTIES))
+            .toArray(ColumnChunkWriter[]::new);
     private long rowCount;
+
+    long getSizeBytes() {
+      long sizeBytes = 0;
+      for (ColumnChunkWriter column : columns) {
+        sizeBytes += column.getSizeBytes();
+      }
+      return sizeBytes;
+    }
   }
 
   /**
@@ -74,15 +73,9 @@ public final class ParquetOutput implements Closeable {
    * {@code schema} by name.
    */
   public ParquetOutput(Path path, Schema schema, StructType sparkSchema) throws IOException {
-    this(path, schema, sparkSchema, ROW_GROUP_SIZE_BYTES);
-  }
-
-  ParquetOutput(Path path, Schema schema, StructType sparkSchema, int rowGroupSizeBytes)
-      throws IOException {
     this.path = path;
     this.schema = schema;
     this.messageType = ParquetSchemaUtil.convert(schema, "table");
-    this.rowGroupSizeBytes = rowGroupSizeBytes;
     this.encoder = new RowEncoder(schema, sparkSchema, messageType);
     // Not Iceberg's appender, which parses Hadoop's default configuration for every file.
     this.fileWriter =
@@ -90,7 +83,7 @@ public final class ParquetOutput implements Closeable {
             new LocalOutputFile(path),
             messageType,
             ParquetFileWriter.Mode.CREATE,
-            rowGroupSizeBytes,
+            ROW_GROUP_SIZE_BYTES,
             /* maxPaddingSize= */ 0,
             /* encryptionProperties= */ null,
             PROPERTIES);
@@ -102,12 +95,14 @@ public final class ParquetOutput implements Closeable {
   public void appendRow(InternalRow row) throws IOException {
     if (rowGroup == null) {
       rowGroup = new RowGroup();
-      encoder.setColumnStore(rowGroup.columns);
+      encoder.setWriters(rowGroup.columns);
     }
     encoder.encodeRow(row);
-    rowGroup.columns.endRecord();
+    for (ColumnChunkWriter column : rowGroup.columns) {
+      column.endRow();
+    }
     if (++rowGroup.rowCount % SIZE_CHECK_INTERVAL_ROWS == 0
-        && rowGroup.columns.getBufferedSize() >= rowGroupSizeBytes) {
+        && rowGroup.getSizeBytes() >= ROW_GROUP_SIZE_BYTES) {
       flushRowGroup();
     }
   }
@@ -115,7 +110,9 @@ public final class ParquetOutput implements Closeable {
   private void flushRowGroup() throws IOException {
     if (rowGroup != null) {
       fileWriter.startBlock(rowGroup.rowCount);
-      rowGroup.columns.flush();
+      for (ColumnChunkWriter column : rowGroup.columns) {
+        column.finishChunk();
+      }
       rowGroup.pages.flushToFileWriter(fileWriter);
       fileWriter.endBlock();
       rowGroup = null;
@@ -125,7 +122,7 @@ public final class ParquetOutput implements Closeable {
 
   /** Returns an estimate of the file's size. */
   public long getSizeBytes() {
-    return flushedBytes + (rowGroup == null ? 0 : rowGroup.columns.getBufferedSize());
+    return flushedBytes + (rowGroup == null ? 0 : rowGroup.getSizeBytes());
   }
 
   /** Finishes the file and writes it to the store as part of {@code attempt}. */
@@ -135,7 +132,7 @@ public final class ParquetOutput implements Closeable {
     return attempt.writeFile(Payload.ofFile(path), metrics);
   }
 
-  FileMetrics finishFile(List<@Nullable ByteBuffer> partitionValues) throws IOException {
+  private FileMetrics finishFile(List<@Nullable ByteBuffer> partitionValues) throws IOException {
     flushRowGroup();
     fileWriter.end(Map.of("iceberg.schema", SchemaParser.toJson(schema)));
     Metrics metrics =
@@ -157,7 +154,10 @@ public final class ParquetOutput implements Closeable {
                             metrics.upperBounds().get(id)))
                 .toList();
     return new FileMetrics(
-        metrics.recordCount(), partitionValues, columns, ParquetUtil.getSplitOffsets(fileWriter.getFooter()));
+        metrics.recordCount(),
+        partitionValues,
+        columns,
+        ParquetUtil.getSplitOffsets(fileWriter.getFooter()));
   }
 
   /** Discards the buffered rows and deletes the temporary file. */

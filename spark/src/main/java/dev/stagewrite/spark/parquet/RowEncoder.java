@@ -7,7 +7,6 @@ import org.apache.iceberg.FieldMetrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
@@ -137,8 +136,11 @@ final class RowEncoder {
     root.encodeFields(row, /* repetitionLevel= */ 0);
   }
 
-  void setColumnStore(ColumnWriteStore store) {
-    leaves.forEach(leaf -> leaf.setColumnStore(store));
+  /** Takes one writer for each Parquet column, in the schema's order. */
+  void setWriters(ColumnChunkWriter[] writers) {
+    for (int index = 0; index < writers.length; index++) {
+      leaves.get(index).setWriter(writers[index]);
+    }
   }
 
   Stream<FieldMetrics<?>> getFloatingPointMetrics() {
