@@ -60,6 +60,8 @@ final class SparkContractTest {
     Dataset<Row> planned = spark.createDataFrame(shuffled.javaRDD(), shuffled.schema());
     assertThatThrownBy(() -> writeWithFetchFailure(planned))
         .hasStackTraceContaining("has results of stage attempts 0 and 1");
+    // The refused write's remaining tasks still write files, and this job runs after them.
+    spark.range(1).collectAsList();
     assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
   }
 
@@ -105,6 +107,14 @@ final class SparkContractTest {
                     .option("partition-by", "truncate(10, id)")
                     .save(table.toString()))
         .hasStackTraceContaining("Column 'id' has the value -2147483648");
+  }
+
+  /** Spark orders NaN above every number. */
+  @Test
+  void findsNanAboveTheHighestNumberOfAFile() {
+    createWriter(spark.sql("SELECT explode(array(1D, DOUBLE('NaN'))) AS weight"), "append")
+        .save(table.toString());
+    assertThat(readTable(spark, table).where("weight > 5").collectAsList()).hasSize(1);
   }
 
   /** Compares settings only; no request is sent. */
