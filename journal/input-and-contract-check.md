@@ -69,6 +69,8 @@ comparison against their sources. Nothing was found there.
 
 ## Left
 
+[specification-check.md](specification-check.md) continues this check.
+
 - Nothing ran against AWS. The client sends no `Expect: 100-continue`, so an early refusal of a large
   upload may appear as a broken connection. S3 asks for a new multipart upload after a 409 on its
   completion, and the client repeats the completion; only unconditional data files are that large.
