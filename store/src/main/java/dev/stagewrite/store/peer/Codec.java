@@ -1,5 +1,7 @@
 package dev.stagewrite.store.peer;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
@@ -7,7 +9,11 @@ import java.io.UncheckedIOException;
 
 /** Encodes messages, log entries and stored records as CBOR. */
 public final class Codec {
-  private static final CBORMapper MAPPER = new CBORMapper();
+  /** Bounds the heap of a decoded message. The largest write batch has at most half as many tokens. */
+  private static final long MAXIMUM_TOKEN_COUNT = 1_100_000;
+
+  private static final CBORMapper MAPPER =
+      new CBORMapper(CBORFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxTokenCount(MAXIMUM_TOKEN_COUNT).build()).build());
 
   private Codec() {}
 

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * on it.
  */
 final class GroupClient {
-  private static final int READ_BATCH_KEY_LIMIT = 128;
   private static final int WRITE_BATCH_BYTE_LIMIT = 1 << 20;
 
   /** Ratis refuses an entry above 4 MiB, so one mutation must stay well below the remainder. */
@@ -64,7 +63,7 @@ final class GroupClient {
     probeIntervalIndex = groupIndex;
     leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
     session = new WriterSession(nodeIndex, leader);
-    reads = new Batcher<>(context, key -> 1, READ_BATCH_KEY_LIMIT, keys -> sendRead(keys, null));
+    reads = new Batcher<>(context, key -> 1, ReadRequest.MAXIMUM_KEY_COUNT, keys -> sendRead(keys, null));
     writes =
         new Batcher<>(
             context,

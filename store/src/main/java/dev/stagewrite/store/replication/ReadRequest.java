@@ -1,5 +1,6 @@
 package dev.stagewrite.store.replication;
 
+import java.util.Objects;
 import dev.stagewrite.store.state.StoredValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,17 @@ import org.jspecify.annotations.Nullable;
  */
 record ReadRequest(
     int senderIndex, @Nullable Long senderTerm, List<String> keys, @Nullable Listing listing) {
+  static final int MAXIMUM_KEY_COUNT = 128;
+  private static final int MAXIMUM_LISTING_LIMIT = 20_000;
+
+  ReadRequest {
+    int limit = listing == null ? 0 : listing.limit();
+    if (Objects.requireNonNull(keys, "keys is null").size() > MAXIMUM_KEY_COUNT || limit > MAXIMUM_LISTING_LIMIT) {
+      throw new IllegalArgumentException(
+          String.format("the read has keyCount=%d and limit=%d; the maximums are %d and %d", keys.size(), limit, MAXIMUM_KEY_COUNT, MAXIMUM_LISTING_LIMIT));
+    }
+  }
+
   record Listing(String prefix, String startAfter, int limit) {}
 
   record Response(List<StoredValue> values) {}

@@ -2,6 +2,10 @@ package dev.stagewrite.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.Collections;
+import dev.stagewrite.store.peer.Codec;
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerPort;
@@ -107,6 +111,13 @@ class PeerPortTest {
         "413 .*400000000 bytes.*",
         request -> request.putHeader(HttpHeaders.CONTENT_LENGTH, "400000000").write("x"));
     assertRefused("411 .*Content-Length.*", request -> request.setChunked(true).write("x"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"129, keyCount=129", "2000000, Token count"})
+  void refusesAReadOfTooManyKeys(int keyCount, String expectedCause) {
+    Buffer content = Codec.encodeBuffer(Map.of("keys", Collections.nCopies(keyCount, "")));
+    assertRefused("503 .*" + expectedCause + ".*", request -> request.end(content));
   }
 
   @Test
