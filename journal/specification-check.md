@@ -37,7 +37,7 @@ and `é`. The catalog ignores `pageToken` and returns everything, as a server wi
 ## Spark
 
 Sources: `DAGScheduler`, `MapOutputTracker`, `ShuffleExchangeExec` and `WriteToDataSourceV2Exec` of
-4.1.3. The tests are in `SparkContractTest`.
+4.1.3. The tests are in `SparkContractTest` and `ParquetEncodingTest`.
 
 | Fault | Cause | Fix |
 |---|---|---|

@@ -109,14 +109,6 @@ final class SparkContractTest {
         .hasStackTraceContaining("Column 'id' has the value -2147483648");
   }
 
-  /** Spark orders NaN above every number. */
-  @Test
-  void findsNanAboveTheHighestNumberOfAFile() {
-    createWriter(spark.sql("SELECT explode(array(1D, DOUBLE('NaN'))) AS weight"), "append")
-        .save(table.toString());
-    assertThat(readTable(spark, table).where("weight > 5").collectAsList()).hasSize(1);
-  }
-
   /** Compares settings only; no request is sent. */
   @Test
   void sendsEveryEndpointAndRegionVariableButNoCredentialToExecutors() {

@@ -9,11 +9,17 @@ import java.io.UncheckedIOException;
 
 /** Encodes messages, log entries and stored records as CBOR. */
 public final class Codec {
-  /** Bounds the heap of a decoded message. The largest write batch has at most half as many tokens. */
+  /**
+   * Bounds the heap of a decoded message. The largest write batch has at most half as many tokens.
+   */
   private static final long MAXIMUM_TOKEN_COUNT = 1_100_000;
 
   private static final CBORMapper MAPPER =
-      new CBORMapper(CBORFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxTokenCount(MAXIMUM_TOKEN_COUNT).build()).build());
+      new CBORMapper(
+          CBORFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxTokenCount(MAXIMUM_TOKEN_COUNT).build())
+              .build());
 
   private Codec() {}
 

@@ -63,7 +63,9 @@ final class GroupClient {
     probeIntervalIndex = groupIndex;
     leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
     session = new WriterSession(nodeIndex, leader);
-    reads = new Batcher<>(context, key -> 1, ReadRequest.MAXIMUM_KEY_COUNT, keys -> sendRead(keys, null));
+    reads =
+        new Batcher<>(
+            context, key -> 1, ReadRequest.MAXIMUM_KEY_COUNT, keys -> sendRead(keys, null));
     writes =
         new Batcher<>(
             context,

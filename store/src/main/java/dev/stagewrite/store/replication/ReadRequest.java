@@ -1,8 +1,8 @@
 package dev.stagewrite.store.replication;
 
-import java.util.Objects;
 import dev.stagewrite.store.state.StoredValue;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,12 @@ record ReadRequest(
 
   ReadRequest {
     int limit = listing == null ? 0 : listing.limit();
-    if (Objects.requireNonNull(keys, "keys is null").size() > MAXIMUM_KEY_COUNT || limit > MAXIMUM_LISTING_LIMIT) {
+    if (Objects.requireNonNull(keys, "keys is null").size() > MAXIMUM_KEY_COUNT
+        || limit > MAXIMUM_LISTING_LIMIT) {
       throw new IllegalArgumentException(
-          String.format("the read has keyCount=%d and limit=%d; the maximums are %d and %d", keys.size(), limit, MAXIMUM_KEY_COUNT, MAXIMUM_LISTING_LIMIT));
+          String.format(
+              "the read has keyCount=%d and limit=%d; the maximums are %d and %d",
+              keys.size(), limit, MAXIMUM_KEY_COUNT, MAXIMUM_LISTING_LIMIT));
     }
   }
 

@@ -2,10 +2,7 @@ package dev.stagewrite.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.Collections;
 import dev.stagewrite.store.peer.Codec;
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerPort;
@@ -17,7 +14,9 @@ import io.vertx.core.http.HttpHeaders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
