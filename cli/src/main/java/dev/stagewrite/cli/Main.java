@@ -9,19 +9,14 @@ import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
 import dev.stagewrite.cli.node.StoreCommand;
 import dev.stagewrite.cli.node.WorkerCommand;
+import dev.stagewrite.cli.startup.Preloader;
 import dev.stagewrite.cli.table.ExpireCommand;
 import dev.stagewrite.cli.table.FilesCommand;
 import dev.stagewrite.cli.table.GcCommand;
 import dev.stagewrite.cli.table.HistoryCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
-import dev.stagewrite.core.Parallelism;
-import dev.stagewrite.core.StagewriteException;
-import java.io.PrintWriter;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,7 +53,8 @@ public final class Main {
           StoreCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,
-          CompletionCommand.class);
+          CompletionCommand.class,
+          CommandLine.HelpCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -77,10 +73,10 @@ public final class Main {
 
   /** Runs one command and exits with its code. */
   public static void main(String[] arguments) {
-    // Jackson's initialization overlaps with the parsing of the arguments.
-    Parallelism.createThreadFactory("stagewrite-preload")
-        .newThread(() -> Json.encodeValue(Map.of()))
-        .start();
+    Preloader.startThreads(
+        /* isJobSubmission= */ arguments.length > 0 && arguments[0].equals("run"));
+    // No option has one of these types, which picocli would load by reflection.
+    System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
     System.exit(runCommand(arguments));
   }
 
@@ -103,29 +99,15 @@ public final class Main {
 
   private static CommandLine createCommandLine(List<Class<?>> commands) {
     CommandLine commandLine = new CommandLine(new Main());
-    commands.forEach(commandLine::addSubcommand);
+    // A lambda that captures commandLine would exclude its class from the class data archive.
+    for (Class<?> command : commands) {
+      commandLine.addSubcommand(command);
+    }
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
-        .setParameterExceptionHandler(
-            (failure, unused) -> {
-              PrintWriter error = failure.getCommandLine().getErr();
-              error.println("error: " + failure.getMessage());
-              CommandLine.UnmatchedArgumentException.printSuggestions(failure, error);
-              error.println(
-                  "See '"
-                      + failure.getCommandLine().getCommandSpec().qualifiedName()
-                      + " --help'.");
-              return ErrorCode.INVALID_INPUT.getExitCode();
-            })
-        .setExecutionExceptionHandler(
-            (failure, command, unused) -> {
-              command.getErr().println("error: " + StagewriteException.describeFailure(failure));
-              if (System.getenv("STAGEWRITE_STACK_TRACE") != null) {
-                failure.printStackTrace(command.getErr());
-              }
-              return StagewriteException.getCodeOf(failure).getExitCode();
-            });
+        .setParameterExceptionHandler(new FailureReporter())
+        .setExecutionExceptionHandler(new FailureReporter());
   }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "query",
     description =
-        "Run a SELECT over one version on this machine. The table is named t, and also as the last segment of its location.",
+        "Runs a SELECT over one version on this machine. The table is named t, and also as the last segment of its location.",
     footer =
         "%nExample:%n  stagewrite query --table s3://warehouse/invoices --sql 'SELECT count(*) FROM t'")
 public final class QueryCommand implements Runnable {

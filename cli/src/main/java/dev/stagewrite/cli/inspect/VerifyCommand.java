@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description =
-        "Read every file of a version back, check its size, CRC32C and row count, and print a row checksum. Exits 6 on a mismatch.",
+        "Reads every file of a version, checks its size, CRC32C and row count, and prints a row checksum. Exits with 6 on a mismatch.",
     footer = "%nExample:%n  stagewrite verify --table s3://warehouse/invoices --rerun")
 public final class VerifyCommand implements Runnable {
   @Mixin private TableOption table;

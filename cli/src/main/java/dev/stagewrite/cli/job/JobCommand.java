@@ -16,6 +16,12 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "job",
     description = "Opens, stages, commits and inspects jobs step by step.",
+    footer = {
+      "%nExample:",
+      "  stagewrite job open --table out --job-id nightly-1 --sql-file query.sql --input events=data",
+      "  stagewrite job run-batch --table out --job-id nightly-1 --index 0-49",
+      "  stagewrite job commit --table out --job-id nightly-1"
+    },
     subcommands = {
       OpenCommand.class,
       RunBatchCommand.class,

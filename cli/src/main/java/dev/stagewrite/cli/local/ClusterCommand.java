@@ -36,7 +36,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "start",
-      description = "Starts each node as its own process, or restarts the nodes that are down.")
+      description = "Starts each node as its own process, or restarts the nodes that are down.",
+      footer = "%nExample:%n  stagewrite cluster start --directory my-cluster --workers 2")
   void startCluster(
       @Mixin DirectoryOption directory,
       @Option(names = "--stores", paramLabel = "N", description = "Store nodes (default 3).")
@@ -71,14 +72,18 @@ public final class ClusterCommand {
   @Command(
       name = "status",
       description =
-          "Shows each node's health, and the store's replication backlog. Exits with 1 unless all are ready.")
+          "Shows each node's health, and the store's replication backlog. Exits with 1 unless all are ready.",
+      footer = "%nExample:%n  stagewrite cluster status --directory my-cluster")
   int showStatus(@Mixin DirectoryOption directory, @Mixin OutputOption output) throws IOException {
     return printStatus(LocalCluster.open(directory.path), output)
         ? 0
         : ErrorCode.FAILURE.getExitCode();
   }
 
-  @Command(name = "stop", description = "Stops every node. The data stays.")
+  @Command(
+      name = "stop",
+      description = "Stops every node. The data stays.",
+      footer = "%nExample:%n  stagewrite cluster stop --directory my-cluster")
   void stopCluster(@Mixin DirectoryOption directory, @Mixin OutputOption output)
       throws IOException {
     LocalCluster cluster = LocalCluster.open(directory.path);

@@ -27,18 +27,6 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). */
-  private static final List<String> STORE_OPTIONS =
-      List.of(
-          "-Xmx1g",
-          "-XX:+UseParallelGC",
-          "-XX:MaxInlineLevel=3",
-          "-XX:FreqInlineSize=50",
-          "-XX:InlineSmallCode=500");
-
-  private static final Map<String, List<String>> JVM_OPTIONS_BY_ROLE =
-      Map.of(
-          "store", STORE_OPTIONS, "coordinator", List.of("-Xmx512m"), "worker", List.of("-Xmx1g"));
   private final Path directory;
   private final Map<String, String> variables;
   private final List<Node> nodes;
@@ -163,7 +151,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private Node launchNode(Node node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
-    jvmOptions.addAll(requireNonNull(JVM_OPTIONS_BY_ROLE.get(node.role())));
+    jvmOptions.add(node.role().equals("coordinator") ? "-Xmx512m" : "-Xmx1g");
+    if (node.role().equals("store")) {
+      jvmOptions.addAll(JvmOptions.STORE);
+    }
     ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
     return node.withPid(
         builder

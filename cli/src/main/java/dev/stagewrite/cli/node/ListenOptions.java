@@ -19,13 +19,13 @@ final class ListenOptions {
   }
 
   /**
-   * Returns a name that tells the node from all others: its address, or its process id if the port
-   * is chosen later.
+   * Returns a name that tells the node from all others: its address, or its machine's name and its
+   * process id if the port is chosen later.
    */
   String getNodeName(int port) {
     String suffix = port == 0 ? "/" + ProcessHandle.current().pid() : ":" + port;
     try {
-      return (InetAddress.getByName(host).isAnyLocalAddress()
+      return (port == 0 || InetAddress.getByName(host).isAnyLocalAddress()
               ? InetAddress.getLocalHost().getHostName()
               : host)
           + suffix;

@@ -2,10 +2,8 @@ package dev.stagewrite.cli.startup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.cli.local.ClusterDescription;
-import dev.stagewrite.cli.local.ClusterSize;
-import dev.stagewrite.cli.local.JavaProcesses;
-import dev.stagewrite.core.Json;
+import dev.stagewrite.cli.local.JvmOptions;
+import dev.stagewrite.cli.startup.ArchiveRecorder.Archive;
 import dev.stagewrite.query.engine.Engine;
 import java.io.File;
 import java.io.IOException;
@@ -16,20 +14,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Fills the launcher's cache directory for one build and one JDK: DuckDB's native library outside
- * its jar, a class data archive, and a file with the JVM arguments that use both. The arguments
- * file is written last.
+ * its jar, class data archives, and the JVM arguments of a store, of a cluster's client and of
+ * every other command. The file {@code arguments} is written last.
  */
 public final class StartupCache {
-  private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(2);
+  /** The jars that {@code run} needs on a cluster. Any service lookup opens every listed jar. */
+  private static final Pattern CLIENT_JAR =
+      Pattern.compile("(stagewrite|picocli|jackson|slf4j|iceberg-api)-.*");
+
   private static final String NATIVE_LIBRARY_PREFIX = "libduckdb_java.so_";
 
   private StartupCache() {}
@@ -51,29 +51,52 @@ public final class StartupCache {
       }
       Files.createDirectories(directory);
       List<String> jars = new ArrayList<>();
+      List<String> clientJars = new ArrayList<>();
       for (String jar : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+        String name = String.valueOf(Path.of(jar).getFileName());
         jars.add(
-            String.valueOf(Path.of(jar).getFileName()).startsWith("duckdb_jdbc")
+            name.startsWith("duckdb_jdbc")
                 ? separateNativeLibrary(Path.of(jar), directory).toString()
                 : jar);
+        if (CLIENT_JAR.matcher(name).matches()) {
+          clientJars.add(jar);
+        }
       }
-      String classPath = String.join(File.pathSeparator, jars);
-      Path archive = directory.resolve("classes.jsa");
-      List<String> options = new ArrayList<>(List.of("-cp", classPath));
-      if (recordArchive(directory, classPath, archive)) {
-        // A JVM that the archive does not match ignores it, and would otherwise say so on standard
-        // output.
-        options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:disable"));
+      Archive general =
+          new Archive(directory.resolve("general.jsa"), String.join(File.pathSeparator, jars));
+      Archive client =
+          new Archive(directory.resolve("client.jsa"), String.join(File.pathSeparator, clientJars));
+      Path logFile = directory.resolve("training.log");
+      List<String> options = List.of("-cp", general.classPath());
+      if (new ArchiveRecorder(logFile).recordArchives(general, client)) {
+        options = getArchiveOptions(general);
+        writeArguments(
+            directory.resolve("client-arguments"), getArchiveOptions(client), JvmOptions.CLIENT);
+      } else {
+        System.err.println(
+            "No class data archive was written, so commands start more slowly; see " + logFile);
       }
-      Files.move(
-          Files.write(
-              directory.resolve("arguments.tmp"),
-              options.stream()
-                  .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-                  .toList()),
-          directory.resolve("arguments"),
-          StandardCopyOption.ATOMIC_MOVE);
+      writeArguments(directory.resolve("store-arguments"), options, JvmOptions.STORE);
+      writeArguments(directory.resolve("arguments"), options, List.of());
     }
+  }
+
+  private static List<String> getArchiveOptions(Archive archive) {
+    // A JVM that the archive does not match ignores it, and would say so on standard output.
+    return List.of(
+        "-cp", archive.classPath(), "-XX:SharedArchiveFile=" + archive.file(), "-Xlog:disable");
+  }
+
+  private static void writeArguments(
+      Path file, List<String> classOptions, List<String> tuningOptions) throws IOException {
+    Files.move(
+        Files.write(
+            file.resolveSibling("arguments.tmp"),
+            Stream.concat(classOptions.stream(), tuningOptions.stream())
+                .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                .toList()),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   /**
@@ -100,50 +123,5 @@ public final class StartupCache {
       }
     }
     return copy;
-  }
-
-  /**
-   * Lists the classes of a training run, then archives them. Returns whether both steps succeeded.
-   */
-  private static boolean recordArchive(Path directory, String classPath, Path archive)
-      throws IOException, InterruptedException {
-    Path root = Files.createTempDirectory("stagewrite-training-");
-    try {
-      ClusterDescription cluster = ClusterDescription.create(root, new ClusterSize(1, 1, 1, 1));
-      List<String> arguments =
-          List.of(Files.write(root.resolve("cluster.json"), Json.encodeValue(cluster)).toString());
-      Path classList = root.resolve("classes.txt");
-      for (List<String> options :
-          List.of(
-              List.of(
-                  "-XX:DumpLoadedClassList=" + classList,
-                  "-XX:TieredStopAtLevel=1",
-                  "-Djava.io.tmpdir=" + root),
-              List.of(
-                  "-Xshare:dump",
-                  "-XX:+UseG1GC",
-                  "-Xmx1g",
-                  "-XX:SharedClassListFile=" + classList,
-                  "-XX:SharedArchiveFile=" + archive))) {
-        ProcessBuilder builder =
-            JavaProcesses.prepareJvm(
-                options, TrainingRun.class.getName(), arguments, cluster.variables());
-        builder.environment().put("CLASSPATH", classPath);
-        Process process =
-            builder
-                .redirectErrorStream(true)
-                .redirectOutput(
-                    ProcessBuilder.Redirect.appendTo(directory.resolve("training.log").toFile()))
-                .start();
-        if (!process.waitFor(TRAINING_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            || process.exitValue() != 0) {
-          process.destroyForcibly().waitFor();
-          return false;
-        }
-      }
-      return true;
-    } finally {
-      Engine.deleteRecursively(root);
-    }
   }
 }

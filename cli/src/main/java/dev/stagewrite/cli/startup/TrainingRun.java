@@ -3,6 +3,7 @@ package dev.stagewrite.cli.startup;
 import dev.stagewrite.cli.Main;
 import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.cli.local.ClusterDescription;
+import dev.stagewrite.cli.local.JavaProcesses;
 import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
@@ -11,6 +12,7 @@ import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -22,8 +24,8 @@ final class TrainingRun {
 
   private TrainingRun() {}
 
-  /** Takes the path of the cluster's description. */
-  public static void main(String[] arguments) throws IOException {
+  /** Takes the path of the cluster's description, then the JVM options of a separate client. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     Path descriptionFile = Path.of(arguments[0]);
     ThreadFactory threads = Parallelism.createThreadFactory("training");
     for (Node node :
@@ -32,17 +34,25 @@ final class TrainingRun {
     }
     Location input = Location.of(descriptionFile.resolveSibling("input"));
     Workload.generateInputs(Environment.fromVariables(System.getenv()), input, 1, 1000);
+    String[] command = {
+      "run",
+      "--sql",
+      Workload.readInvoiceQuery(),
+      "--input",
+      "events=" + input.resolve("events"),
+      "rates=" + input.resolve("rates.parquet"),
+      "--table",
+      TABLE
+    };
+    List<String> clientOptions = List.of(arguments).subList(1, arguments.length);
     int exitCode =
-        Main.runCommand(
-            "run",
-            "--sql",
-            Workload.readInvoiceQuery(),
-            "--input",
-            "events=" + input.resolve("events"),
-            "rates=" + input.resolve("rates.parquet"),
-            "--table",
-            TABLE);
+        Main.runCommand(command)
+            | Main.runCommand("history", "--table", TABLE)
+            | JavaProcesses.prepareCommand(clientOptions, List.of(command), System.getenv())
+                .inheritIO()
+                .start()
+                .waitFor();
     // Halting skips the nodes' graceful shutdown.
-    Runtime.getRuntime().halt(Math.max(exitCode, Main.runCommand("history", "--table", TABLE)));
+    Runtime.getRuntime().halt(exitCode);
   }
 }

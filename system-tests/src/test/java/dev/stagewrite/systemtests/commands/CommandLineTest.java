@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.cli.local.JvmOptions;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.systemtests.commands.Installation.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -171,6 +173,48 @@ class CommandLineTest {
                 .get("status")
                 .textValue())
         .isEqualTo("committed");
+  }
+
+  /** The client of a cluster starts with a reduced class path. */
+  @Test
+  void runsEveryKindOfRequestAsClientOfCluster() throws Exception {
+    installation
+        .runCommand("cluster start --directory cluster --stores 1 --coordinators 1 --workers 1")
+        .parseJson();
+    try {
+      String options =
+          "--mode append --job-id first --partition-by 'bucket(2, event_id)' --batch-size 1MB --target-file-size 1MB --split-input events --time-zone Asia/Tokyo --check 'FROM t WHERE event_id IS NULL'";
+      assertThat(runClient(options + " --dry-run").parseJson().at("/schema/0/name").asText())
+          .isEqualTo("event_id");
+      Outcome committed = runClient(options);
+      assertThat(committed.parseJson().get("rowCount").intValue()).isEqualTo(300);
+      assertThat(committed.errors()).contains("client.jsa");
+      assertRefusal(runClient("--partition-by absent"), 2, "absent");
+      assertRefusal(runClient("--check 'FROM t'"), 6, "FROM t");
+      assertThat(runClient("--help").output()).contains("Example:");
+    } finally {
+      installation.runCommand("cluster stop --directory cluster");
+    }
+  }
+
+  private Outcome runClient(String options) throws Exception {
+    return runShell(
+        "source cluster/cluster.env && STAGEWRITE_JAVA_OPTIONS='-XX:+PrintCommandLineFlags -Xshare:on' bin/stagewrite run --sql 'SELECT event_id FROM events' --input events=events --table s3://warehouse/lines --output json "
+            + options);
+  }
+
+  @Test
+  void tunesStoreJvmUnlessUserSelectsCollector() throws Exception {
+    String command =
+        "STAGEWRITE_JAVA_OPTIONS='-XX:+PrintCommandLineFlags %s' bin/stagewrite store --help";
+    assertThat(runShell(command.formatted("")).errors()).contains(JvmOptions.STORE);
+    Outcome overridden = runShell(command.formatted("-XX:+UseSerialGC"));
+    assertThat(overridden.exitCode()).as(overridden.errors()).isZero();
+    assertThat(overridden.errors()).doesNotContain(JvmOptions.STORE);
+  }
+
+  private Outcome runShell(String command) throws Exception {
+    return installation.runProgram(List.of("bash", "-c", command));
   }
 
   private static void assertRefusal(

@@ -1,0 +1,19 @@
+package dev.stagewrite.cli.local;
+
+import java.util.List;
+
+/** The JVM tuning of each kind of process, for the local cluster and for {@code bin/stagewrite}. */
+public final class JvmOptions {
+  /** Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). */
+  public static final List<String> STORE =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-XX:MaxInlineLevel=3",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500");
+
+  /** A client that submits a job and waits has no use for the optimizing compiler. */
+  public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");
+
+  private JvmOptions() {}
+}

@@ -1,0 +1,53 @@
+package dev.stagewrite.cli.startup;
+
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.JobOpener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import picocli.CommandLine;
+
+/** Initializes libraries on other threads while the main thread parses the arguments. */
+public final class Preloader {
+  private Preloader() {}
+
+  /** Starts the threads, which send no request. */
+  public static void startThreads(boolean isJobSubmission) {
+    startThread(isJobSubmission ? Preloader::initializeJobCodecs : () -> Json.encodeValue(""));
+    startThread(Preloader::verifyParserClass);
+    if (isJobSubmission) {
+      startThread(Preloader::initializeClient);
+    }
+  }
+
+  /** A numbered thread name would cost the main thread the JVM's first string concatenation. */
+  private static void startThread(Runnable task) {
+    Thread thread = new Thread(task, "stagewrite-preload");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** The class data archive holds picocli's classes unverified, and this one is the largest. */
+  private static void verifyParserClass() {
+    CommandLine.defaultFactory();
+  }
+
+  private static void initializeJobCodecs() {
+    Json.MAPPER.writerFor(JobSubmission.class);
+    Json.encodeValue("");
+    Json.MAPPER.readerFor(JobProgress.class);
+    Json.MAPPER.valueToTree("");
+  }
+
+  private static void initializeClient() {
+    JobOpener.generateJobId();
+    try {
+      // Creates the connection object without connecting it.
+      URI.create("http://localhost").toURL().openConnection();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
