@@ -5,6 +5,7 @@ import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
@@ -21,14 +22,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
  * Times a job of one batch for each file on a local cluster, from submit until its first batch is
- * staged. The input is a listed prefix, and then an Iceberg table with as many files.
+ * staged. The input is an Iceberg table or a listed prefix.
  */
 @Command(
     name = "first-batch",
@@ -37,12 +39,17 @@ import picocli.CommandLine.Option;
     footer = "%nExample: bin/benchmark first-batch --files 250000")
 public final class FirstBatchBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id, amount * 2 AS amount FROM events";
+  private static final int SOURCE_BATCH_COUNT = 250;
+  private static final int SOURCE_COLUMN_COUNT = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   @Option(names = "--files", description = "Files in the input.")
   private int fileCount = 250_000;
 
-  @Option(names = "--rows", description = "Rows in each file.")
+  @Option(names = "--prefix", description = "Reads a listed prefix instead of an Iceberg table.")
+  private boolean isPrefix;
+
+  @Option(names = "--rows", description = "Rows in each file of a prefix.")
   private int rowsPerFile = 200;
 
   @Option(names = "--stores", description = "Store nodes.")
@@ -71,54 +78,55 @@ public final class FirstBatchBenchmark implements Callable<Integer> {
     FaultSettings latencies =
         new FaultSettings(0, requestLatencyMillis, listingLatencyMillis, 0, 0, 0, 0, 0, 0, 0, 0);
     try (SyntheticCluster cluster = new SyntheticCluster(new ClusterSize(storeCount, 1, 2, 8))) {
-      cluster.generateInput(fileCount, rowsPerFile);
-      setFaults(cluster, latencies);
-      timeRuns(cluster, "listed prefix", () -> cluster.createRequest("output", SQL));
-      setFaults(cluster, FaultSettings.NONE);
-      QueryRequest source = cluster.createRequest("source", SQL);
-      JobProgress progress = cluster.createClient().runJob(JobSubmission.of(source), update -> {});
-      // Otherwise the coordinator's cleanup of that job would run during the timed runs.
-      new GarbageCollector(Table.at(cluster.getEnvironment(), source.table())).collectTable(false);
-      setFaults(cluster, latencies);
-      timeRuns(
-          cluster,
-          "Iceberg table of " + progress.fileCount() + " files",
-          () -> {
-            QueryRequest request = cluster.createRequest("output", SQL);
-            return QueryRequest.of(
-                    request.jobId(),
-                    request.table(),
-                    SQL,
-                    Map.of("events", List.of(source.table())))
-                .withBatchSizeBytes(0L);
-          });
+      cluster.generateInput(
+          isPrefix ? fileCount : SOURCE_BATCH_COUNT,
+          isPrefix ? rowsPerFile : fileCount / SOURCE_BATCH_COUNT);
+      Map<String, List<Location>> inputs =
+          isPrefix
+              ? cluster.createRequest("output", SQL).inputs()
+              : Map.of("events", List.of(writeTable(cluster)));
+      for (Node node : cluster.getCluster().getNodes("store")) {
+        cluster.getCluster().getAdminClient().setFaults(node, latencies);
+      }
+      timeRuns(cluster, inputs);
     }
     return 0;
   }
 
-  private static void setFaults(SyntheticCluster cluster, FaultSettings settings)
-      throws IOException {
-    for (Node node : cluster.getCluster().getNodes("store")) {
-      cluster.getCluster().getAdminClient().setFaults(node, settings);
-    }
+  /** Writes a table with one file for each row of the generated input. */
+  private static Location writeTable(SyntheticCluster cluster) {
+    String sql =
+        IntStream.range(2, SOURCE_COLUMN_COUNT)
+            .mapToObj(index -> "id * " + index + " AS column_" + index)
+            .collect(Collectors.joining(", ", "SELECT id, amount, ", " FROM events"));
+    QueryRequest request = cluster.createRequest("source", sql).withTargetFileSizeBytes(1);
+    JobProgress progress = cluster.createClient().runJob(JobSubmission.of(request), update -> {});
+    System.out.println("Iceberg table of " + progress.fileCount() + " files");
+    // Otherwise the coordinator's cleanup of that job would run during the timed runs.
+    new GarbageCollector(Table.at(cluster.getEnvironment(), request.table())).collectTable(false);
+    return request.table();
   }
 
-  private void timeRuns(SyntheticCluster cluster, String label, Supplier<QueryRequest> requests) {
-    double warmUpSeconds = timeFirstBatch(cluster, requests.get());
+  private void timeRuns(SyntheticCluster cluster, Map<String, List<Location>> inputs) {
+    double warmUpSeconds = timeFirstBatch(cluster, inputs);
     List<Double> seconds = new ArrayList<>();
     for (int runIndex = 0; runIndex < runCount; runIndex++) {
-      seconds.add(timeFirstBatch(cluster, requests.get()));
+      seconds.add(timeFirstBatch(cluster, inputs));
     }
     System.out.printf(
         Locale.ROOT,
-        "%s: %s, warm-up %.3f s%n",
-        label,
+        "submit to first staged batch: %s, warm-up %.3f s%n",
         SyntheticCluster.formatSeconds(seconds),
         warmUpSeconds);
   }
 
   /** Returns the seconds until batch 0 is staged, and aborts the job. */
-  private static double timeFirstBatch(SyntheticCluster cluster, QueryRequest request) {
+  private static double timeFirstBatch(
+      SyntheticCluster cluster, Map<String, List<Location>> inputs) {
+    QueryRequest request =
+        QueryRequest.of(
+                JobOpener.generateJobId(), Location.parse("s3://warehouse/output"), SQL, inputs)
+            .withBatchSizeBytes(0L);
     Environment environment = cluster.getEnvironment();
     Table table = Table.at(environment, request.table());
     Location fragment = table.getLayout().getFragmentRecord(request.jobId(), 0, null);

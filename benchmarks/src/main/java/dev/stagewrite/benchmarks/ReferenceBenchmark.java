@@ -3,6 +3,7 @@ package dev.stagewrite.benchmarks;
 import dev.stagewrite.benchmarks.reference.ReferenceQuery;
 import dev.stagewrite.benchmarks.reference.ReferenceRunner;
 import dev.stagewrite.benchmarks.reference.ResultChecker;
+import dev.stagewrite.benchmarks.reference.SkewedInput;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
 import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.cli.local.ClusterSize;
@@ -56,6 +57,11 @@ public final class ReferenceBenchmark implements Callable<Integer> {
   @Option(names = "--local", description = "Read and write local files instead of the store.")
   private boolean isLocal;
 
+  @Option(
+      names = "--skewed",
+      description = "Also time the cluster on the same rows, with half of them in one file.")
+  private boolean hasSkewedRuns;
+
   @Option(names = "--data", description = "Where generated inputs are cached.")
   private Path dataDirectory = Path.of(".cache/reference");
 
@@ -103,30 +109,33 @@ public final class ReferenceBenchmark implements Callable<Integer> {
       Location root = isLocal ? Location.of(directory) : Location.parse("s3://warehouse/benchmark");
       Location localInputs = Location.of(directory.resolve("input"));
       loadInputs(environment, localInputs, root.resolve("input"));
+      Location skewedRoot = root.resolve("skewed");
+      if (hasSkewedRuns) {
+        SkewedInput.writeInputs(environment, localInputs, fileCount, skewedRoot.resolve("input"));
+      }
       for (ReferenceQuery query : queries) {
         System.out.printf(
             "query %s, %d files, %s%n",
             query, fileCount, isLocal ? "local files" : storeCount + " store nodes");
-        ReferenceRunner runner =
-            new ReferenceRunner(
-                cluster,
-                environment,
-                query,
-                root,
-                new ResultChecker(
-                    environment,
-                    localInputs.toPath(),
-                    query.readSql(),
-                    directory.resolve("check")));
+        ResultChecker checker =
+            new ResultChecker(
+                environment, localInputs.toPath(), query.readSql(), directory.resolve("check"));
+        ReferenceRunner runner = new ReferenceRunner(cluster, environment, query, root, checker);
+        ReferenceRunner skewedRunner =
+            new ReferenceRunner(cluster, environment, query, skewedRoot, checker);
         for (int runIndex = 0; runIndex <= runCount; runIndex++) {
           if (!isPeersOnly) {
-            runner.timeCluster(runIndex, REPLAY_RATE);
+            runner.timeCluster(runIndex, "stagewrite", REPLAY_RATE);
+          }
+          if (hasSkewedRuns) {
+            skewedRunner.timeCluster(runIndex, "stagewrite, skewed input", REPLAY_RATE);
           }
           for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) {
             runner.timePeer(runIndex, peer.getKey(), peer.getValue());
           }
         }
         runner.printSummary();
+        skewedRunner.printSummary();
       }
     }
     return 0;

@@ -18,7 +18,9 @@ public enum ReferenceQuery {
   INVOICE_LINES("invoice_lines", ""),
   INVOICE_LINES_BY_DAY("invoice_lines", "day(event_timestamp)"),
   SHIPMENT_TOTALS("shipment_totals", ""),
-  LATEST_EVENTS("latest_events", "");
+  LATEST_EVENTS("latest_events", ""),
+  CONTAINER_TOTALS("container_totals", ""),
+  LATEST_CONTAINER_EVENTS("latest_container_events", "");
 
   private final String resourceName;
   private final String partitionBy;

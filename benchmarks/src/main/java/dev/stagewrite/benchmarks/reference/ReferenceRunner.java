@@ -47,7 +47,8 @@ public final class ReferenceRunner {
   }
 
   /** Times the cluster from submit to visible version. */
-  public void timeCluster(int runIndex, double replayRate) throws IOException, SQLException {
+  public void timeCluster(int runIndex, String name, double replayRate)
+      throws IOException, SQLException {
     Location table = createTableLocation();
     QueryRequest request =
         QueryRequest.of(
@@ -66,7 +67,8 @@ public final class ReferenceRunner {
     String details =
         String.format(
             Locale.ROOT,
-            "%s wall=%.2f s, CPU worker=%.1f store=%.1f coordinator=%.1f s, commit=%.0f ms, batches=%d, replays=%d",
+            "%s %s wall=%.2f s, CPU worker=%.1f store=%.1f coordinator=%.1f s, commit=%.0f ms, batches=%d, replays=%d",
+            name,
             formatRun(runIndex),
             wallSeconds,
             workerSeconds,
@@ -76,7 +78,7 @@ public final class ReferenceRunner {
             progress.batchCount(),
             progress.replayCount());
     recordRun(
-        "stagewrite",
+        name,
         runIndex,
         wallSeconds,
         workerSeconds + coordinatorSeconds,
