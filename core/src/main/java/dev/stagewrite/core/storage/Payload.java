@@ -68,7 +68,7 @@ public final class Payload {
   }
 
   /** Returns at most {@code length} bytes from {@code offset}, without copying them. */
-  Payload slice(long offset, long length) {
+  public Payload slice(long offset, long length) {
     List<ByteBuffer> slices = new ArrayList<>();
     long bufferOffset = 0;
     for (ByteBuffer buffer : buffers) {

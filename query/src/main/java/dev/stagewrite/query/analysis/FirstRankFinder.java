@@ -85,16 +85,16 @@ final class FirstRankFinder {
       }
     }
     JsonNode order = window.path("orders").path(0);
+    String direction = PlanJson.getType(order);
     return traceCopy(operator, order.path("expression"))
-        .map(this::getColumnName)
+        .map(this::getInputColumn)
         .filter(
-            name ->
-                !keyColumns.contains(name)
-                    && PlanJson.getType(order).matches("ASCENDING|DESCENDING"))
+            column ->
+                !keyColumns.contains(column.name()) && direction.matches("ASCENDING|DESCENDING"))
         .map(
-            name ->
+            column ->
                 new FirstRankWindow(
-                    List.copyOf(keyColumns), name, PlanJson.getType(order).equals("DESCENDING")));
+                    List.copyOf(keyColumns), column, direction.equals("DESCENDING")));
   }
 
   /**
@@ -143,7 +143,7 @@ final class FirstRankFinder {
         addSourceColumns(
             column.operator(), column.operator().path("expressions").path(column.index()), names);
       } else {
-        names.add(getColumnName(column));
+        names.add(getInputColumn(column).name());
       }
     }
   }
@@ -155,8 +155,8 @@ final class FirstRankFinder {
         : new OutputColumn(child, reference.path("index").asInt());
   }
 
-  private String getColumnName(OutputColumn scanned) {
-    return columns.get(PlanJson.listColumnIndexes(scanned.operator()).get(scanned.index())).name();
+  private Column getInputColumn(OutputColumn scanned) {
+    return columns.get(PlanJson.listColumnIndexes(scanned.operator()).get(scanned.index()));
   }
 
   /**

@@ -2,8 +2,6 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -17,7 +15,9 @@ import dev.stagewrite.core.storage.WriteCondition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -27,19 +27,9 @@ import java.util.stream.IntStream;
  */
 public final class MapIndex {
   private static final int GROUP_SIZE = 256;
-  private static final int CACHED_SEGMENT_COUNT = 1_000_000;
   private final Job job;
   private final int groupSize;
-  private final Cache<Integer, Group> groups =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHED_SEGMENT_COUNT)
-          .executor(Runnable::run)
-          .<Integer, Group>weigher(
-              (index, group) ->
-                  group.objects().stream()
-                      .mapToInt(object -> object.segments().buckets().size())
-                      .sum())
-          .build();
+  private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
 
   private record MapObject(Location location, Segments segments) {}
 
@@ -55,19 +45,21 @@ public final class MapIndex {
   }
 
   /**
-   * Returns the segments of a bucket in the order of the map batches, or throws FRAGMENTS_MISSING.
+   * Returns the segments of a bucket for each map batch that has any, in batch order, or throws
+   * FRAGMENTS_MISSING.
    */
-  List<Segments.Range> findRanges(int bucket) {
+  List<List<Segments.Range>> findRanges(int bucket) {
     int groupCount = (job.getPlan().intermediateBatchCount() + groupSize - 1) / groupSize;
-    List<List<Segments.Range>> rangesOfGroups =
+    List<List<List<Segments.Range>>> rangesOfGroups =
         new ArrayList<>(Collections.nCopies(groupCount, List.of()));
     for (int step = 0; step < groupCount; step++) {
       // Reducers start together, each with another group, so that each group is built about once.
       int groupIndex = (bucket + step) % groupCount;
       rangesOfGroups.set(
           groupIndex,
-          requireNonNull(groups.get(groupIndex, this::loadGroup)).objects().stream()
-              .flatMap(object -> object.segments().findRanges(object.location(), bucket).stream())
+          groups.computeIfAbsent(groupIndex, this::loadGroup).objects().stream()
+              .map(object -> object.segments().findRanges(object.location(), bucket))
+              .filter(ranges -> !ranges.isEmpty())
               .toList());
     }
     return rangesOfGroups.stream().flatMap(List::stream).toList();

@@ -13,22 +13,19 @@ import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.output.BucketEncoder;
+import dev.stagewrite.query.output.ResultStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The rows of one map batch, grouped by bucket in one local file. */
 public final class MapOutput implements AutoCloseable {
@@ -39,15 +36,12 @@ public final class MapOutput implements AutoCloseable {
       "FORMAT parquet, PARTITION_BY bucket, PARQUET_VERSION v2, COMPRESSION lz4, DICTIONARY_SIZE_LIMIT 512, ROW_GROUP_SIZE_BYTES '8MB', WRITE_BLOOM_FILTER false, RETURN_STATS";
   private static final Pattern SEGMENT_PATH_PATTERN =
       Pattern.compile("bucket=(\\d+)[/\\\\]data_(\\d+)\\.parquet$");
-  private final Path path;
-  private final Segments segments =
-      new Segments(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-  private long rowCount;
+  private final SegmentSpool spool;
 
   private record SegmentFile(Path path, int bucket, int sequenceNumber, long rowCount) {}
 
-  private MapOutput(Path path) {
-    this.path = path;
+  private MapOutput(SegmentSpool spool) {
+    this.spool = spool;
   }
 
   /**
@@ -64,40 +58,66 @@ public final class MapOutput implements AutoCloseable {
           exchange.engineVersion(),
           engineVersion);
     }
-    String columns =
-        IntStream.range(0, exchange.columns().size())
-            .mapToObj(
-                index ->
-                    renderStoredValue(exchange.columns().get(index))
-                        + " AS "
-                        + Exchange.getStoredName(index))
-            .collect(Collectors.joining(", "));
-    String key =
-        exchange.keyColumns().stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", "));
-    Path directory = engine.getDirectory().resolve("buckets");
+    SegmentSpool spool;
     try {
-      // DuckDB's hash tables use the low and high bits of the same hash, so the bucket comes from a
-      // second hash.
-      List<SegmentFile> files =
-          engine.query(
-              "COPY (SELECT %s, (hash(hash(%s)) %% %d)::SMALLINT AS bucket FROM %s WHERE %s) TO %s (%s)"
-                  .formatted(
-                      columns,
-                      key,
-                      exchange.bucketCount(),
-                      Sql.quoteIdentifier(input.name()),
-                      renderCondition(input),
-                      Sql.quoteLiteral(directory),
-                      COPY_OPTIONS),
-              MapOutput::toSegmentFile);
-      MapOutput output = new MapOutput(scratchSpace.createInputFile());
-      output.concatenateFiles(files);
-      return output;
+      spool = new SegmentSpool(scratchSpace.createInputFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    try {
+      String sql = renderQuery(exchange, input);
+      if (BucketEncoder.canEncode(exchange.columns())) {
+        try (ResultStream rows = new ResultStream(engine, sql)) {
+          BucketEncoder.encodeBuckets(
+              rows,
+              exchange.bucketCount(),
+              (file, bucket) ->
+                  spool.addSegment(bucket, file.payload(), file.metrics().rowCount()));
+        }
+      } else {
+        copyBuckets(engine, sql, spool);
+      }
+      return new MapOutput(spool);
+    } catch (RuntimeException e) {
+      spool.close();
+      throw e;
+    }
+  }
+
+  /** Uses DuckDB's Parquet writer, which is slower but stores every type without loss. */
+  private static void copyBuckets(Engine engine, String sql, SegmentSpool spool) {
+    Path directory = engine.getDirectory().resolve("buckets");
+    try {
+      List<SegmentFile> files =
+          engine.query(
+              "COPY (%s) TO %s (%s)".formatted(sql, Sql.quoteLiteral(directory), COPY_OPTIONS),
+              MapOutput::toSegmentFile);
+      for (SegmentFile file :
+          files.stream().sorted(Comparator.comparingInt(SegmentFile::sequenceNumber)).toList()) {
+        spool.addSegment(file.bucket(), Payload.ofFile(file.path()), file.rowCount());
+        SegmentSpool.deleteMappedFile(file.path());
+      }
     } finally {
       Engine.deleteRecursively(directory);
     }
+  }
+
+  private static String renderQuery(Exchange exchange, PinnedInput input) {
+    StringJoiner columns = new StringJoiner(", ");
+    for (Column column : exchange.columns()) {
+      columns.add(Exchange.renderConversion(column, exchange.toStoredColumn(column)));
+    }
+    // DuckDB's hash tables use the low and high bits of the same hash, so the bucket comes from a
+    // second hash.
+    return "SELECT %s, (hash(hash(%s)) %% %d)::INTEGER AS bucket FROM %s WHERE %s"
+        .formatted(
+            columns,
+            exchange.keyColumns().stream()
+                .map(Sql::quoteIdentifier)
+                .collect(Collectors.joining(", ")),
+            exchange.bucketCount(),
+            Sql.quoteIdentifier(input.name()),
+            renderCondition(input));
   }
 
   private static String renderCondition(PinnedInput input) {
@@ -127,14 +147,6 @@ public final class MapOutput implements AutoCloseable {
     return condition.toString();
   }
 
-  /** Parquet has no 128-bit integer, and DuckDB would write one as a double. */
-  private static String renderStoredValue(Column column) {
-    return Sql.quoteIdentifier(column.name())
-        + (column.type().contains("HUGEINT")
-            ? "::" + column.type().replaceAll("\\bU?HUGEINT\\b(?=[\\[,)]|$)", "VARCHAR")
-            : "");
-  }
-
   private static SegmentFile toSegmentFile(ResultSet row) throws SQLException {
     String fileName = row.getString("filename");
     Matcher matcher = SEGMENT_PATH_PATTERN.matcher(fileName);
@@ -148,43 +160,24 @@ public final class MapOutput implements AutoCloseable {
         row.getLong("count"));
   }
 
-  private void concatenateFiles(List<SegmentFile> files) throws IOException {
-    try (OutputStream target = Files.newOutputStream(path, StandardOpenOption.WRITE)) {
-      for (SegmentFile file :
-          files.stream()
-              .sorted(
-                  Comparator.comparingInt(SegmentFile::bucket)
-                      .thenComparingInt(SegmentFile::sequenceNumber))
-              .toList()) {
-        segments.buckets().add(file.bucket());
-        segments.lengths().add(Files.size(file.path()));
-        segments.crc32cs().add(Segments.copyFile(file.path(), target));
-        rowCount += file.rowCount();
-      }
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
-  }
-
   public long getSizeBytes() {
-    return segments.lengths().stream().mapToLong(Long::longValue).sum();
+    return spool.getSizeBytes();
   }
 
   /** Uploads the file unless it is empty. */
   public void uploadFile(Attempt attempt) {
-    if (rowCount > 0) {
-      attempt.writeFile(Payload.ofFile(path), FileMetrics.ofRowCount(rowCount));
+    if (spool.getRowCount() > 0) {
+      attempt.writeFile(spool.toPayload(), FileMetrics.ofRowCount(spool.getRowCount()));
     }
   }
 
   /** Returns what the batch's record must carry for the reducers. */
   public JsonNode describeSegments() {
-    return Json.MAPPER.valueToTree(segments);
+    return Json.MAPPER.valueToTree(spool.describeSegments());
   }
 
   @Override
   public void close() {
-    Engine.deleteRecursively(path);
+    spool.close();
   }
 }

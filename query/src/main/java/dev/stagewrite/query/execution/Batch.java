@@ -9,11 +9,12 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.exchange.Exchange;
-import dev.stagewrite.query.exchange.FetchedBucket;
 import dev.stagewrite.query.exchange.MapOutput;
 import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.OutrankedRows;
 import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.ResultWriter;
@@ -48,12 +49,14 @@ public final class Batch implements AutoCloseable {
   /** Negative for a map batch; otherwise a reducer's bucket, if the job has an exchange. */
   private final int bucket;
 
+  /** The job's exchange if this batch is a reducer. */
+  private final @Nullable Exchange sourceExchange;
+
   private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
   private final List<EncodedFile> resultFiles = new ArrayList<>();
   private Phase nextPhase = Phase.FETCH;
   private List<FetchedInput> fetchedInputs = List.of();
   private @Nullable FetchedInput fetchedFiles;
-  private @Nullable FetchedBucket fetchedBucket;
   private @Nullable MapOutput mapOutput;
   private boolean isClosed;
   private final AtomicLong outputSizeBytes = new AtomicLong();
@@ -72,6 +75,7 @@ public final class Batch implements AutoCloseable {
     this.attempt = attempt;
     this.input = input;
     this.bucket = attempt.getBatchIndex() - runner.getJob().getPlan().intermediateBatchCount();
+    this.sourceExchange = bucket >= 0 ? plan.exchange() : null;
   }
 
   /** Returns the bytes of the split input that the batch covers; 0 for a reducer. */
@@ -86,9 +90,7 @@ public final class Batch implements AutoCloseable {
 
   /** Names the batch's input, for error messages. */
   public String describeInput() {
-    return plan.exchange() != null && bucket >= 0
-        ? "bucket " + bucket + " of the exchange"
-        : input.describeInput();
+    return sourceExchange != null ? "bucket " + bucket + " of the exchange" : input.describeInput();
   }
 
   /**
@@ -100,17 +102,12 @@ public final class Batch implements AutoCloseable {
         Phase.FETCH,
         () -> {
           PinnedInput splitInput = plan.splitInput();
-          Exchange exchange = plan.exchange();
           fetchedInputs = new ArrayList<>(runner.fetchSmallInputs());
-          if (exchange != null && bucket >= 0) {
-            fetchedBucket =
-                FetchedBucket.fetchBucket(
-                    runner.getJob().getTable().getEnvironment(),
-                    runner.getScratchSpace(),
-                    exchange,
-                    runner.getMapIndex(),
-                    bucket,
-                    this::checkNotCancelled);
+          if (sourceExchange != null) {
+            fetchedFiles =
+                runner
+                    .getBucketFetcher()
+                    .fetchBucket(sourceExchange, bucket, this::checkNotCancelled);
           } else if (splitInput != null) {
             fetchedFiles =
                 InputViews.fetchColumns(
@@ -157,15 +154,11 @@ public final class Batch implements AutoCloseable {
     }
     FetchedInput.FunctionScan scan = chooseFunctionScan(splitInput).orElse(null);
     if (scan == null) {
-      engine.replaceView(
-          formatView(
-              splitInput,
-              fetchedBucket != null
-                  ? fetchedBucket.renderSelect()
-                  : requireNonNull(fetchedFiles).getSelectSql()));
+      engine.replaceView(formatView(splitInput, requireNonNull(fetchedFiles).getSelectSql()));
       computeOutput(engine);
     } else {
       List<RowFilter> filters = scan.filters();
+      skipOutrankedRows(scan);
       engine.runWithScan(
           formatView(splitInput, scan.selectSql()),
           scan.file(),
@@ -189,10 +182,21 @@ public final class Batch implements AutoCloseable {
     splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
     return fetchedFiles == null || runner.getJob().getPlan().batchCount() == 1
         ? Optional.empty()
-        : fetchedFiles.findFunctionScan(keyFilters, getInputSizeBytes() > SMALL_INPUT_BYTES);
+        : fetchedFiles.findFunctionScan(
+            keyFilters, getInputSizeBytes() > SMALL_INPUT_BYTES && plan.firstRankWindow() == null);
   }
 
-  private String formatView(PinnedInput splitInput, String rowsSql) {
+  private void skipOutrankedRows(FetchedInput.FunctionScan scan) {
+    FirstRankWindow window = plan.firstRankWindow();
+    if (window != null) {
+      OutrankedRows.skipRows(
+          scan.file(),
+          sourceExchange == null ? window : window.renameColumns(sourceExchange::toStoredName));
+    }
+  }
+
+  private String formatView(PinnedInput splitInput, String fetchedSql) {
+    String rowsSql = sourceExchange == null ? fetchedSql : sourceExchange.renderSelect(fetchedSql);
     KeyRange keyRange = input.keyRange();
     return InputViews.formatView(
         splitInput,
@@ -347,10 +351,6 @@ public final class Batch implements AutoCloseable {
     if (fetchedFiles != null) {
       fetchedFiles.close();
       fetchedFiles = null;
-    }
-    if (fetchedBucket != null) {
-      fetchedBucket.close();
-      fetchedBucket = null;
     }
   }
 

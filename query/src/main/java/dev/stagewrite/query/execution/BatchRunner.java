@@ -10,7 +10,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchSpace;
-import dev.stagewrite.query.exchange.MapIndex;
+import dev.stagewrite.query.exchange.BucketFetcher;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.PinnedInput;
@@ -35,7 +35,7 @@ public final class BatchRunner implements AutoCloseable {
   private final QueryPlan plan;
   private final EngineSettings settings;
   private final InputFetcher fetcher;
-  private final MapIndex mapIndex;
+  private final BucketFetcher bucketFetcher;
   private final ScratchSpace scratchSpace;
   private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
   private final List<FetchedInput> smallInputs = new ArrayList<>();
@@ -68,7 +68,7 @@ public final class BatchRunner implements AutoCloseable {
     this.fetcher =
         new InputFetcher(
             job.getTable().getEnvironment(), settings.scratchRoot(), job::getAttachment);
-    this.mapIndex = new MapIndex(job);
+    this.bucketFetcher = new BucketFetcher(job, settings.scratchRoot());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
   }
 
@@ -120,8 +120,8 @@ public final class BatchRunner implements AutoCloseable {
     return fetcher;
   }
 
-  MapIndex getMapIndex() {
-    return mapIndex;
+  BucketFetcher getBucketFetcher() {
+    return bucketFetcher;
   }
 
   ScratchSpace getScratchSpace() {

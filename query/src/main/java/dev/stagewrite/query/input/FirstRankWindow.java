@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.engine.Column;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -8,10 +9,12 @@ import java.util.function.UnaryOperator;
  * <em>outranked</em>: another row has equal {@code keyColumns} and sorts strictly before it by
  * {@code orderColumn}.
  */
-public record FirstRankWindow(List<String> keyColumns, String orderColumn, boolean isDescending) {
+public record FirstRankWindow(List<String> keyColumns, Column orderColumn, boolean isDescending) {
   /** Returns the same window over columns with other names. */
   public FirstRankWindow renameColumns(UnaryOperator<String> renaming) {
     return new FirstRankWindow(
-        keyColumns.stream().map(renaming).toList(), renaming.apply(orderColumn), isDescending);
+        keyColumns.stream().map(renaming).toList(),
+        new Column(renaming.apply(orderColumn.name()), orderColumn.type()),
+        isDescending);
   }
 }

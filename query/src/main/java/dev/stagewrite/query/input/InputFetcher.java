@@ -78,12 +78,21 @@ public final class InputFetcher {
       PinnedInput input,
       Set<String> columnNames,
       Function<InputFile, Optional<ParquetFooter>> footerReader) {
+    return fetchInput(input, columnNames, footerReader, WINDOW_FILE_COUNT);
+  }
+
+  /** Fetches with {@code footerReader}, and holds {@code windowFileCount} footers at a time. */
+  public FetchedInput fetchInput(
+      PinnedInput input,
+      Set<String> columnNames,
+      Function<InputFile, Optional<ParquetFooter>> footerReader,
+      int windowFileCount) {
     FileSelector selector = new FileSelector(input, columnNames);
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     try {
-      for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
+      for (int start = 0; start < input.files().size(); start += windowFileCount) {
         List<InputFile> files =
-            input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
+            input.files().subList(start, Math.min(start + windowFileCount, input.files().size()));
         Map<List<SchemaElement>, List<FileSelection>> selectionsBySchema = new LinkedHashMap<>();
         environment
             .parallelism()

@@ -39,19 +39,28 @@ final class Partitioner {
       consumer.accept(getPartition(columns, 0), rows);
       return;
     }
+    int[] groupOfRow = Arrays.stream(groupIds).mapToInt(groupId -> (int) groupId).toArray();
+    for (int[] group : groupRows(groupOfRow, groupCount, rows.indexes()[0])) {
+      consumer.accept(getPartition(columns, group[0] - rows.indexes()[0]), Entries.ofRows(group));
+    }
+  }
+
+  /**
+   * Returns the rows of each group in order, given the groups of consecutive rows from {@code
+   * firstRow}.
+   */
+  static int[][] groupRows(int[] groupOfRow, int groupCount, int firstRow) {
     int[] sizes = new int[groupCount];
-    for (long groupId : groupIds) {
-      sizes[(int) groupId]++;
+    for (int groupId : groupOfRow) {
+      sizes[groupId]++;
     }
     int[][] groups = new int[groupCount][];
     Arrays.setAll(groups, groupId -> new int[sizes[groupId]]);
-    for (int row = groupIds.length - 1; row >= 0; row--) {
-      int groupId = (int) groupIds[row];
-      groups[groupId][--sizes[groupId]] = rows.indexes()[row];
+    for (int row = groupOfRow.length - 1; row >= 0; row--) {
+      int groupId = groupOfRow[row];
+      groups[groupId][--sizes[groupId]] = firstRow + row;
     }
-    for (int[] group : groups) {
-      consumer.accept(getPartition(columns, group[0] - rows.indexes()[0]), Entries.ofRows(group));
-    }
+    return groups;
   }
 
   /** Splits the groups by {@code codes}, and returns their new count. */

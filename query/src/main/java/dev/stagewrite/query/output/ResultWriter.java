@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,16 @@ public final class ResultWriter {
               spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);
       result.readChunks(writer::writeChunk);
       List.copyOf(writer.openFiles.keySet()).forEach(writer::finishFile);
+    } finally {
+      WRITER_COUNT.decrementAndGet();
+    }
+  }
+
+  /** Runs another kind of writer, which may retain as many bytes as its argument returns. */
+  static void runWithMemoryShare(Consumer<LongSupplier> writer) {
+    WRITER_COUNT.incrementAndGet();
+    try {
+      writer.accept(() -> MEMORY_LIMIT_BYTES / WRITER_COUNT.get());
     } finally {
       WRITER_COUNT.decrementAndGet();
     }

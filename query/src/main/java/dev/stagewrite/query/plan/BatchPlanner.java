@@ -2,6 +2,7 @@ package dev.stagewrite.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.analysis.Analysis;
 import dev.stagewrite.query.analysis.QueryClass;
@@ -170,7 +171,14 @@ final class BatchPlanner {
         .max(Comparator.comparingInt(division -> division.batches().size()));
   }
 
-  private Division divideByHash(Analysis analysis, List<BatchInput> mapBatches) {
+  private Division divideByHash(Analysis analysis, List<BatchInput> inputBatches) {
+    if (input.sumSizeBytes() > Exchange.MAXIMUM_INPUT_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "The query needs a hash exchange on %s, because input '%s' is neither partitioned nor ordered by that key. The input has %d bytes, and the limit of an exchange is %d. Partition or bucket the input by the key, or run the query in Spark and write with the Stagewrite Spark connector",
+          analysis.keyColumns(), input.name(), input.sumSizeBytes(), Exchange.MAXIMUM_INPUT_BYTES);
+    }
+    List<BatchInput> mapBatches =
+        combineBatches(inputBatches, Math.min(inputBatches.size(), Exchange.MAXIMUM_MAP_COUNT));
     long neededCount =
         Math.max(
             slotCount,
@@ -188,6 +196,19 @@ final class BatchPlanner {
         batches,
         new Exchange(
             analysis.keyColumns(), columns, bucketCount, Exchange.readEngineVersion(engine)));
+  }
+
+  /** Combines consecutive batches, so that {@code count} remain. */
+  private static List<BatchInput> combineBatches(List<BatchInput> batches, int count) {
+    long size = batches.size();
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                batches.subList((int) (index * size / count), (int) ((index + 1) * size / count)))
+        .map(
+            group ->
+                BatchInput.of(group.stream().flatMap(batch -> batch.files().stream()).toList()))
+        .toList();
   }
 
   private static List<BatchInput> toBatches(List<List<InputFile>> groups) {

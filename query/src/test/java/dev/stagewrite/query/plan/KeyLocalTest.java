@@ -18,11 +18,21 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.Analysis;
+import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputResolver;
+import dev.stagewrite.query.input.InputSource;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -147,6 +157,61 @@ class KeyLocalTest extends QueryTestBase {
                 "SELECT bucket, first(v) AS first_v, sum(c0) AS total, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM e GROUP BY bucket"),
             1);
     assertThat(plan.exchange()).isNotNull();
+  }
+
+  @Test
+  void exchangeKeepsTheExtremeValuesOfFlatTypes() {
+    fixture.addInput(
+        "e",
+        """
+        SELECT v % 7 AS k, v, [true, false][i] AS flag, [-128, 127][i]::TINYINT AS tiny, [-32768, 32767][i]::SMALLINT AS small,
+          ['NaN', '-0.0'][i]::FLOAT AS single, ['-Infinity', 'NaN'][i]::DOUBLE AS twice, ['', repeat('é', 5000)][i] AS text,
+          [-9.9, 0.1][i]::DECIMAL(2, 1) AS narrow, [repeat('9', 38), '-' || repeat('9', 38)][i]::DECIMAL(38, 0) AS wide,
+          ['infinity', '-infinity'][i]::DATE AS day, ['infinity', '-infinity'][i]::TIMESTAMP AS moment,
+          ['-infinity', '2027-01-01'][i]::TIMESTAMPTZ AS instant, unhex(md5(text)) AS bytes, md5(text)::UUID AS id
+        FROM (SELECT v, 1 + v % 3 AS i FROM range(300) t(v))""",
+        3);
+    // DuckDB's reader scans a bucket that has a UUID, and the scan function any other.
+    for (String rows : List.of("e", "(SELECT * EXCLUDE (id) FROM e) e")) {
+      String sql =
+          "SELECT k, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM "
+              + rows
+              + " GROUP BY k";
+      assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).exchange()).isNotNull();
+    }
+  }
+
+  @Test
+  void exchangeHasALimitedNumberOfMapBatchesAndInputSize() {
+    List<InputFile> files =
+        IntStream.range(0, 5000)
+            .mapToObj(
+                index ->
+                    new InputFile(Location.parse("s3://warehouse/" + index), 400_000_000, null))
+            .toList();
+    Division division = divideByTextKey(files);
+    assertThat(division.countMapBatches()).isEqualTo(Exchange.MAXIMUM_MAP_COUNT);
+    assertThat(division.batches().stream().flatMap(batch -> batch.files().stream()))
+        .isEqualTo(files);
+    assertThatThrownBy(() -> divideByTextKey(Collections.nCopies(5001, files.get(0))))
+        .hasMessageContainingAll("[k]", "2000400000000 bytes", "bucket the input", "Spark");
+  }
+
+  private Division divideByTextKey(List<InputFile> files) {
+    fixture.addFile("e", "schema.parquet", "SELECT 'a' AS k");
+    try (Engine engine = new Engine(directory, 1)) {
+      InputSource source =
+          requireNonNull(
+              new InputResolver(fixture.getEnvironment(), engine)
+                  .openInputs(fixture.createRequest(TOTALS_SQL).inputs())
+                  .get("e"));
+      return new BatchPlanner(
+              fixture.getEnvironment(), engine, source.pinInput(List.of()).withFiles(files), 0L, 8)
+          .divideInput(
+              new Analysis(
+                  QueryClass.KEY_LOCAL, "", List.of("k"), Map.of("e", Set.of("k")), Map.of()),
+              source);
+    }
   }
 
   @Test

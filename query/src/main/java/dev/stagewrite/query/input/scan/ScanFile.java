@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
@@ -26,6 +27,7 @@ public final class ScanFile {
   private final Path path;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
+  private BitSet skippedRows = new BitSet();
   private long rowCount;
 
   private ScanFile(Path path) {
@@ -169,5 +171,14 @@ public final class ScanFile {
 
   long getRowCount() {
     return rowCount;
+  }
+
+  /** Sets the rows that a scan leaves out. */
+  void setSkippedRows(BitSet skippedRows) {
+    this.skippedRows = skippedRows;
+  }
+
+  BitSet getSkippedRows() {
+    return skippedRows;
   }
 }
