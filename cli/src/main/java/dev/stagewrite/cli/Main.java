@@ -17,6 +17,7 @@ import dev.stagewrite.cli.table.HistoryCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,8 +54,7 @@ public final class Main {
           StoreCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,
-          CompletionCommand.class,
-          CommandLine.HelpCommand.class);
+          CompletionCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -82,6 +82,10 @@ public final class Main {
 
   /** Runs one command and returns its exit code. */
   public static int runCommand(String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      return runCommand(
+          Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     // Building the model of every command takes longer than a small job on a cluster.
     List<Class<?>> named =
         COMMANDS.stream()
