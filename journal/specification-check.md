@@ -90,7 +90,7 @@ fault needed a valid token. `PeerPortTest` repeats the main cases in one process
 
 - A message that cannot be decoded gets 503 with the decoder's text, not 400. A well-formed Raft
   message with a valid token is trusted.
-- An identity partition value of a nested field that a file lacks reads as NULL (by reading).
+- A file that lacks its nested identity partition field read it as NULL. It is now refused, not filled in.
 - DuckDB takes a two-level list of one-field structs for a list of values, so its batch fails.
 - Iceberg Java clients from before its commit 6585738915 encode a space in a name as `+`, which the
   catalog takes literally, as RFC 3986 does.

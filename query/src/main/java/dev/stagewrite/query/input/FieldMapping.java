@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
@@ -13,15 +14,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param namesById the name of each struct field, and "" for list elements and map keys and values
  * @param idsByName the ids of top-level columns, for imported files that have no field ids
+ * @param nestedPartitionIds the ids of nested fields that are identity partition sources, by their
+ *     full names; null if there are none
  */
-public record FieldMapping(Map<Integer, String> namesById, Map<String, Integer> idsByName) {
+public record FieldMapping(
+    Map<Integer, String> namesById,
+    Map<String, Integer> idsByName,
+    @Nullable Map<String, Integer> nestedPartitionIds) {
   /**
    * Marks a column of {@code idsByName} whose nested fields changed, so that their names prove
    * nothing.
    */
   static final int UNMATCHABLE_ID = -1;
 
-  static FieldMapping of(Schema schema, Map<String, Integer> idsByName) {
+  static FieldMapping of(
+      Schema schema, Map<String, Integer> idsByName, Map<String, Integer> nestedPartitionIds) {
     Map<Integer, Integer> parentIds = TypeUtil.indexParents(schema.asStruct());
     Map<Integer, String> namesById = new TreeMap<>();
     TypeUtil.indexById(schema.asStruct())
@@ -32,7 +39,27 @@ public record FieldMapping(Map<Integer, String> namesById, Map<String, Integer> 
                   id,
                   parentId == null || schema.findType(parentId).isStructType() ? field.name() : "");
             });
-    return new FieldMapping(namesById, idsByName);
+    return new FieldMapping(
+        namesById, idsByName, nestedPartitionIds.isEmpty() ? null : nestedPartitionIds);
+  }
+
+  /** Refuses a file whose nested field would have to be filled in from its partition value. */
+  void checkNestedPartitionFields(InputFile file, List<SchemaElement> elements) throws IOException {
+    if (nestedPartitionIds == null) {
+      return;
+    }
+    for (Map.Entry<String, Integer> field : nestedPartitionIds.entrySet()) {
+      if (file.partitionValues().get(field.getKey()) != null
+          && elements.stream()
+              .noneMatch(
+                  element ->
+                      element.isSetField_id() && element.getField_id() == field.getValue())) {
+        throw new IOException(
+            "it has no field with the id of the nested partition field '"
+                + field.getKey()
+                + "'; rewrite the file");
+      }
+    }
   }
 
   /** Returns the column's current name, or null if it was dropped. */

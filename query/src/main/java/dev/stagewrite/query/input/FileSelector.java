@@ -86,6 +86,9 @@ final class FileSelector {
 
   private Map<String, ParquetField> matchFields(InputFile file, ParquetFooter footer)
       throws IOException {
+    if (input.fieldMapping() != null) {
+      input.fieldMapping().checkNestedPartitionFields(file, footer.getMetadata().getSchema());
+    }
     Map<String, ParquetField> fieldsByName = new HashMap<>();
     for (ParquetField field : footer.getFields()) {
       String name =

@@ -48,7 +48,6 @@ import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -202,16 +201,16 @@ public final class IcebergSource implements InputSource {
   }
 
   /**
-   * Returns the top-level source column of each identity field, by its index in the partition
+   * Returns the full name of the source of each identity field, by its index in the partition
    * tuple.
    */
   private Map<Integer, String> findIdentityColumns(PartitionSpec spec) {
     Map<Integer, String> names = new HashMap<>();
     for (int index = 0; index < spec.fields().size(); index++) {
       PartitionField field = spec.fields().get(index);
-      Types.NestedField source = schema.asStruct().field(field.sourceId());
+      String source = schema.findColumnName(field.sourceId());
       if (source != null && field.transform().isIdentity()) {
-        names.put(index, source.name());
+        names.put(index, source);
       }
     }
     return names;
@@ -246,7 +245,20 @@ public final class IcebergSource implements InputSource {
             .flatMap(List::stream)
             .toList();
     return new PinnedInput(
-        name, columns, files, filters, FieldMapping.of(schema, readNameMapping()));
+        name,
+        columns,
+        files,
+        filters,
+        FieldMapping.of(schema, readNameMapping(), findNestedPartitionIds(specs.values())));
+  }
+
+  private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {
+    Map<String, Integer> ids = new TreeMap<>();
+    specs.stream()
+        .flatMap(spec -> findIdentityColumns(spec).values().stream())
+        .filter(column -> schema.asStruct().field(column) == null)
+        .forEach(column -> ids.put(column, schema.findField(column).fieldId()));
+    return ids;
   }
 
   private List<InputFile> readManifest(
@@ -288,8 +300,7 @@ public final class IcebergSource implements InputSource {
                 values.put(
                     column,
                     formatValue(
-                        schema.asStruct().fieldType(column),
-                        file.partition().get(index, Object.class))));
+                        schema.findType(column), file.partition().get(index, Object.class))));
         Location fileLocation = parseLocation(file.location());
         bucketRecorder.accept(fileLocation, file.partition());
         files.add(

@@ -33,7 +33,11 @@ public record PinnedInput(
   /** Returns an unfiltered input of data files that were written for an Iceberg schema. */
   public static PinnedInput ofIceberg(String name, Schema schema, List<InputFile> files) {
     return new PinnedInput(
-        name, IcebergTypes.toColumns(schema), files, List.of(), FieldMapping.of(schema, Map.of()));
+        name,
+        IcebergTypes.toColumns(schema),
+        files,
+        List.of(),
+        FieldMapping.of(schema, Map.of(), Map.of()));
   }
 
   /** Returns the number of bytes that the files cover. */

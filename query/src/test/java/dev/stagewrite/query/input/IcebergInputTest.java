@@ -390,6 +390,30 @@ class IcebergInputTest extends InputTestBase {
         .containsExactly("['1970-01-01 05:30:00+05:30']");
   }
 
+  @Test
+  void refusesFileThatLacksItsNestedPartitionField() throws IOException {
+    Schema schema =
+        createSchema(
+            Types.StructType.of(
+                Types.NestedField.optional(2, "port", Types.StringType.get()),
+                Types.NestedField.optional(3, "code", Types.StringType.get())));
+    createTable(PartitionSpec.builderFor(schema).identity("x.port").build(), 2);
+    appendFile(
+        fixture.writeParquet(
+            "whole.parquet",
+            "SELECT {'port': 'p', 'code': 'c'} AS x",
+            "FIELD_IDS {x: {__duckdb_field_id: 1, port: 2, code: 3}}"),
+        DataFiles.builder(table.spec()).withPartitionPath("x.port=p"));
+    assertThat(readRows()).containsExactly("{'port': p, 'code': c}");
+    appendFile(
+        fixture.writeParquet(
+            "partial.parquet",
+            "SELECT {'code': 'c'} AS x",
+            "FIELD_IDS {x: {__duckdb_field_id: 1, code: 3}}"),
+        DataFiles.builder(table.spec()).withPartitionPath("x.port=p"));
+    assertThatThrownBy(this::readRows).hasMessageContainingAll("partial.parquet", "x.port");
+  }
+
   /** Expiry may remove the schemas that show a renaming; the name mapping keeps it. */
   @Test
   void refusesImportedStructWhoseMappedNamesDifferFromTheSchema() throws IOException {
