@@ -70,8 +70,6 @@ coordinator and one worker from the other nodes. The cause of that pause was not
 
 ## Open
 
-- Ratis can still throw in that thread by itself on a full disk, as it did once in the last run, or when it loads a received snapshot. If
-  the replica is closing at that moment, it can hang as in 3 until the node is restarted. Its health check fails meanwhile, and no data is
-  lost. Closing only once the updater is idle would narrow that race further.
+- Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
 - An active coordinator that reaches the store but no worker keeps its lease, so jobs wait until the partition ends.
 - The load has no rollback, no Spark job, no TLS and no multipart upload, and its jobs have at most about 20 batches.

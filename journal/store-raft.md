@@ -63,14 +63,19 @@ all members at once when the leader is slow.
 ## Leader placement
 
 Ratis priorities were rejected: a candidate waits a full timeout, in both phases, for a paused peer
-of higher priority. At a start the preferred member simply stands first. Leadership is not moved back
-after a failure, since bodies, the bulk of the load, do not pass through the leader.
+of higher priority. At a start the preferred member simply stands first.
+
+At first leadership was not moved back, and a few pauses left one node leading every group. Now the
+preferred member asks for its group (`LeaderBalancer`). The leader does not offer it, because only the
+preferred member knows whether it reaches both others; with one link cut, the third node is the only
+leader that serves all. Under 16 writers the longest write during a transfer was 61, 59 and 60 ms,
+against 19, 19 and 44 ms without one.
 
 ## Failover
 
 A Ratis follower sleeps for a whole election timeout before it looks at the time of the last message,
 so it notices a dead leader after one to two timeouts. Shorter timeouts cause elections on a loaded
-machine. `FailoverTrigger` instead polls: after 900 ms of silence, the follower with the better log
+machine. A trigger instead polls: after 900 ms of silence, the follower with the better log
 starts an election if the other follower has lost the leader too.
 
 The longest write through a surviving node, with the node that led most groups killed or paused in
@@ -85,3 +90,20 @@ turn, on a busy machine:
 The middle row was meant to be the result. The log showed that Ratis refused every request of the
 trigger, because it accepts one only in the name of the current leader. That version also took 4.1 s
 once, at a load average of 126 on 32 cores.
+
+### The slow failovers
+
+Writes still took 4 s or more now and then. Pausing the node with the most leaders 25 times, under 16
+writers that use all endpoints, on a heavily loaded machine (one series each):
+
+| Build | Longest write of each pause, s |
+|---|---|
+| b5cd36b | 22 from 1.55 to 1.60; 2.07; 3.10; 6.22 |
+| b6dfa97 | 25 from 1.56 to 1.66 |
+
+The floor is the client's timeout of 1.5 s for a request to the paused node. The 6.22 s was fault 5 of
+[ratis-contract-check.md](ratis-contract-check.md). The other two were not traced; fault 9 fits them.
+
+The trigger also competed with the timers of Ratis, and could not follow a failed election. It is now
+`ElectionTrigger` and starts all usual elections. The timers are 3 to 4 s, so a vote may also wait
+2.8 s for its fsync instead of 0.7 to 1.1 s.
