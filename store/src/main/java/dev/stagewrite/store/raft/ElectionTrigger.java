@@ -70,7 +70,7 @@ final class ElectionTrigger {
             .isPresent();
   }
 
-  private static boolean needsLeader(ReplicaStatus status) {
+  static boolean needsLeader(ReplicaStatus status) {
     return status.fenced() && status.leaderSilenceMillis() >= ELECTION_TIMEOUT_MILLIS;
   }
 }

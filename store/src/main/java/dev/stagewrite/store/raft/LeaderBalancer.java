@@ -4,9 +4,10 @@ import dev.stagewrite.store.peer.Topology;
 import java.util.Map;
 
 /**
- * Decides when a group's preferred leader asks for its leadership back. It must first have been a
- * healthy follower that reaches every member for a delay, which doubles with each request and is
- * reset by stable leadership. So a node that keeps failing does not keep interrupting its group.
+ * Decides when a follower asks for leadership: if it is the preferred leader, or if the third
+ * member cannot reach the current one. It must first have been healthy and have reached every
+ * member for a delay, which doubles with each request and is reset by stable leadership. So a node
+ * that keeps failing does not keep interrupting its group.
  */
 final class LeaderBalancer {
   private static final int MINIMUM_DELAY_POLLS = Replica.toPollCount(3000);
@@ -34,10 +35,12 @@ final class LeaderBalancer {
     boolean isHealthyFollower =
         !isLeader
             && own.leaderKnown()
-            && own.leaderSilenceMillis() < ElectionTrigger.ELECTION_TIMEOUT_MILLIS
+            && !ElectionTrigger.needsLeader(own)
             && own.hasSpace()
             && peers.values().stream().filter(ReplicaStatus::fenced).count() == otherMemberCount;
-    healthyPollCount = preferred && isHealthyFollower ? healthyPollCount + 1 : 0;
+    boolean isBetterLeader =
+        preferred || peers.values().stream().anyMatch(ElectionTrigger::needsLeader);
+    healthyPollCount = isBetterLeader && isHealthyFollower ? healthyPollCount + 1 : 0;
     if (healthyPollCount < delayPolls) {
       return false;
     }

@@ -6,12 +6,23 @@ import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static dev.stagewrite.store.replication.TestCluster.writeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.Codec;
+import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerPort;
+import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.state.WriteBatch;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -241,6 +252,43 @@ class RecoveryTest {
     cluster.blockIncomingCalls(0);
     writeKeys(1, "key", 10);
     assertAllValues(2);
+  }
+
+  @Test
+  void servesThroughEveryNodeWhileOneLinkIsCut() throws IOException {
+    cluster.cutLink(0, 1);
+    waitUntil(
+        "node 2 leads every group",
+        () -> IntStream.range(0, 3).allMatch(group -> cluster.isLeader(2, group)));
+    writeKeys(0, "key", 10);
+    assertAllValues(1);
+  }
+
+  @Test
+  void commitsNoBatchThatReplicasCannotApply() throws IOException {
+    Entry withoutBody = new Entry("key", 1 << 20, "etag", 0, Map.of(), new byte[1]);
+    List<Buffer> batches = new ArrayList<>(List.of(Buffer.buffer(new byte[1])));
+    for (Mutation mutation :
+        Arrays.asList(
+            null,
+            new Mutation("key", null, null),
+            new Mutation("key", withoutBody, Condition.NONE))) {
+      batches.add(Codec.encodeBuffer(new WriteBatch(9, 1, 0, 0, 0, Arrays.asList(mutation))));
+    }
+    cluster.waitUntilBalanced();
+    Vertx vertx = Vertx.vertx();
+    try {
+      PeerClient client =
+          new PeerClient(vertx, cluster.getTopology(1), cluster.security, PeerPort.DATA);
+      for (Buffer batch : batches) {
+        assertThatThrownBy(() -> client.callPeer(0, Operation.WRITE_KEYS, 0, batch).await())
+            .isInstanceOf(StoreException.class);
+      }
+    } finally {
+      vertx.close().await();
+    }
+    writeKeys(0, "key", 10);
+    assertAllValues(1);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -161,6 +162,12 @@ final class TestCluster implements AutoCloseable {
   void blockIncomingCalls(int node) {
     links.stream()
         .filter(link -> link.target() == node)
+        .forEach(link -> link.proxy().setBlocked(true));
+  }
+
+  void cutLink(int first, int second) {
+    links.stream()
+        .filter(link -> Set.of(link.source(), link.target()).equals(Set.of(first, second)))
         .forEach(link -> link.proxy().setBlocked(true));
   }
 
