@@ -27,6 +27,9 @@ sealed interface Event {
     COMMIT,
     ABORT,
     TAG,
+    ROLLBACK,
+    UPLOAD_INPUT,
+    DELETE_INPUT,
     EXPIRE,
     GC,
     READ
@@ -42,14 +45,15 @@ sealed interface Event {
   record Submission(String table, JobSpecification job) implements Event {}
 
   /**
-   * The table's version at a moment after a job was planned, which bounds the job's base version.
+   * The table's last version at a moment after a job was planned, which bounds the job's base
+   * version.
    */
   record Planning(String table, String jobId, long version) implements Event {}
 
   /**
    * A request and its response.
    *
-   * @param version the explicit base version of COMMIT, or the version of TAG
+   * @param version the explicit base version of COMMIT, or the version of TAG or ROLLBACK
    * @param result present if the response said that the job is committed
    * @param report the response of a maintenance operation
    */
@@ -87,7 +91,12 @@ sealed interface Event {
       Map<RowGroup, RowDigest> rows,
       @Nullable String missingFile,
       boolean isStillRetained)
-      implements Event {}
+      implements Event {
+    /** Differs from {@code currentVersion} between a rollback and the next commit. */
+    long computeLastVersion() {
+      return retainedJobs.keySet().stream().reduce(currentVersion, Math::max);
+    }
+  }
 
   /** The data files and fragment records that no version references, after the last cleanup. */
   record Inventory(String table, List<String> unreferencedObjects) implements Event {}

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.VersionManager.RollbackReport;
 import dev.stagewrite.systemtests.promises.Violation.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,12 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class HistoryCheckerTest {
   private static final String TABLE = "invoices";
-  private static final JobSpecification FIRST =
-      new JobSpecification("first", WriteMode.OVERWRITE, 1, false);
-  private static final JobSpecification SECOND =
-      new JobSpecification("second", WriteMode.APPEND, 2, true);
-  private static final JobSpecification THIRD =
-      new JobSpecification("third", WriteMode.OVERWRITE, 3, false);
+  private static final JobSpecification FIRST = specifyJob("first", WriteMode.OVERWRITE, 1);
+  private static final JobSpecification SECOND = specifyJob("second", WriteMode.APPEND, 2);
+  private static final JobSpecification THIRD = specifyJob("third", WriteMode.OVERWRITE, 3);
   private static final Map<Long, String> JOBS = Map.of(1L, "first", 2L, "second", 3L, "third");
   private static final RowGroup GROUP = new RowGroup("third", 1);
   private final Map<RowGroup, RowDigest> rows = new HashMap<>(THIRD.computeExpectedRows());
@@ -43,6 +42,38 @@ class HistoryCheckerTest {
               createAcknowledgment(THIRD, 3),
               new Event.Read(TABLE, Event.Source.POINTER, 40, 41, 3, JOBS, 3, rows, null, false),
               new Event.Inventory(TABLE, List.of())));
+
+  private static JobSpecification specifyJob(String jobId, WriteMode mode, int factor) {
+    return new JobSpecification(
+        jobId, mode, factor, JobSpecification.Query.PROJECTION, Dataset.SMALL);
+  }
+
+  private static Event.Call createRollback(long previousVersion, long version, long endNanos) {
+    return new Event.Call(
+        TABLE,
+        Event.Operation.ROLLBACK,
+        null,
+        version,
+        endNanos - 1,
+        endNanos,
+        null,
+        Json.MAPPER.valueToTree(new RollbackReport(false, previousVersion, version)),
+        null);
+  }
+
+  private static Event.Read createLateRead(long version, JobSpecification job) {
+    return new Event.Read(
+        TABLE,
+        Event.Source.POINTER,
+        70,
+        71,
+        version,
+        JOBS,
+        version,
+        job.computeExpectedRows(),
+        null,
+        false);
+  }
 
   private static Event.Call createAcknowledgment(JobSpecification job, long version) {
     long rowCount =
@@ -137,7 +168,7 @@ class HistoryCheckerTest {
 
   @Test
   void findsTwoWinnersOfOneVersion() {
-    JobSpecification rival = new JobSpecification("rival", WriteMode.APPEND, 4, true);
+    JobSpecification rival = specifyJob("rival", WriteMode.APPEND, 4);
     assertThat(
             findBrokenPromises(new Event.Submission(TABLE, rival), createAcknowledgment(rival, 3)))
         .containsExactly(Promise.P4);
@@ -147,6 +178,29 @@ class HistoryCheckerTest {
   void findsOverwriteOfRowsThatAreNewerThanItsBase() {
     assertThat(findBrokenPromises(new Event.Planning(TABLE, "third", 1)))
         .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void findsLostRollbackAndRollbackThatNoClientRequested() {
+    assertThat(findBrokenPromises(createRollback(3, 1, 60), createLateRead(1, FIRST))).isEmpty();
+    assertThat(findBrokenPromises(createRollback(3, 1, 60), createLateRead(3, THIRD)))
+        .containsExactly(Promise.P3);
+    assertThat(findBrokenPromises(createLateRead(1, FIRST))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void findsAppendThatRestoresRolledBackRows() {
+    JobSpecification fourth = specifyJob("fourth", WriteMode.APPEND, 4);
+    Map<Long, String> jobs = new HashMap<>(JOBS);
+    jobs.put(4L, "fourth");
+    Map<RowGroup, RowDigest> appendedRows = new HashMap<>(rows);
+    appendedRows.putAll(fourth.computeExpectedRows());
+    events.add(new Event.Submission(TABLE, fourth));
+    events.add(
+        new Event.Read(TABLE, Event.Source.POINTER, 70, 71, 4, jobs, 4, appendedRows, null, false));
+    events.add(createAcknowledgment(fourth, 4));
+    assertThat(findBrokenPromises()).isEmpty();
+    assertThat(findBrokenPromises(createRollback(3, 1, 60))).containsExactly(Promise.P1);
   }
 
   @Test
@@ -191,8 +245,7 @@ class HistoryCheckerTest {
   void findsUnfinishedJobLeakedFileAndRefusedAppend() {
     assertThat(
             findBrokenPromises(
-                new Event.Submission(
-                    TABLE, new JobSpecification("late", WriteMode.APPEND, 5, true)),
+                new Event.Submission(TABLE, specifyJob("late", WriteMode.APPEND, 5)),
                 new Event.Inventory(TABLE, List.of("orphan.parquet")),
                 createFailure(Event.Operation.RUN, "second", ErrorCode.CONFLICT)))
         .containsExactlyInAnyOrder(

@@ -1,141 +1,136 @@
 package dev.stagewrite.systemtests.promises;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stagewrite.core.job.WriteMode;
-import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * One job of the load: its SQL, and the same query in Java as the independent source of expected
  * rows.
  *
- * @param factor makes the rows of each job different; it also selects the partition of a partition
- *     overwrite
- * @param isAggregate true for a GROUP BY, which needs an exchange between batches
+ * @param factor from 1 to 999. It makes the rows and the filter of each job different, and selects
+ *     the partition of a partition overwrite
  */
-record JobSpecification(String jobId, WriteMode mode, int factor, boolean isAggregate) {
-  /**
-   * The first id of each input file. The repeated entries give byte-identical files and batches.
-   */
-  private static final int[] FIRST_IDS = {
-    0, 10_000, 20_000, 30_000, 40_000, 50_000, 60_000, 70_000, 80_000, 10_000, 10_000, 20_000
-  };
+record JobSpecification(String jobId, WriteMode mode, int factor, Query query, Dataset dataset) {
+  /** The queries, one for each way in which the planner divides a job. */
+  enum Query {
+    PROJECTION(
+        "batches of row groups", "region, id AS item, id * %d AS amount, payload AS note", ""),
+    ID_TOTALS(
+        "ranges of the key",
+        "max(region) AS region, id AS item, sum(id * %d)::BIGINT AS amount, count(*)::VARCHAR AS note",
+        "GROUP BY id"),
+    SHIPMENT_TOTALS(
+        "a hash exchange",
+        "max(region) AS region, count(*) AS item, sum(id * %d)::BIGINT AS amount, min(payload) AS note",
+        "GROUP BY shipment"),
+    LATEST_ROWS(
+        "a hash exchange",
+        "region, id AS item, id * %d AS amount, payload AS note",
+        "QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY id DESC) = 1");
 
-  private static final int REGION_COUNT = 3;
-  private static final int KEY_COUNT = 20;
+    /** The start of the {@code method} that {@code run --dry-run} must report. */
+    final String expectedMethod;
 
-  /** Writes the input files, {@code 0.parquet} and so on, and returns their paths. */
-  static List<Path> generateInputs(Path directory) throws SQLException {
-    List<Path> files = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = connection.createStatement()) {
-      for (int firstId : FIRST_IDS) {
-        Path file = directory.resolve(files.size() + ".parquet");
-        statement.execute(
-            String.format(
-                Locale.ROOT,
-                "COPY (SELECT range AS id, range // 10000 %% %d AS region FROM range(%d, %d)) TO '%s'",
-                REGION_COUNT,
-                firstId,
-                firstId + countRows(firstId),
-                file.toString().replace("'", "''")));
-        files.add(file);
-      }
+    private final String columnsFormat;
+    private final String lastClause;
+
+    Query(String expectedMethod, String columnsFormat, String lastClause) {
+      this.expectedMethod = expectedMethod;
+      this.columnsFormat = columnsFormat;
+      this.lastClause = lastClause;
     }
-    return files;
   }
 
-  /** One batch's output exceeds 64 KiB, above which the store replicates a value as a body file. */
-  private static int countRows(int firstId) {
-    return firstId == 0 ? 6000 : 100;
-  }
+  private record OutputRow(long region, long item, long amount, String note) {}
 
+  /** The scan evaluates the comparisons with constants, and the engine the remainder. */
   String toSql() {
-    String filter =
-        "id % 7 <> "
-            + factor % 7
-            + (mode == WriteMode.OVERWRITE_PARTITIONS
-                ? " AND region = " + factor % REGION_COUNT
-                : "");
-    String columns =
-        isAggregate
-            ? "id % "
-                + KEY_COUNT
-                + " AS item, sum(id * "
-                + factor
-                + ")::BIGINT AS amount, count(*)::VARCHAR AS note"
-            : "id AS item, id * " + factor + " AS amount, md5(id::VARCHAR) AS note";
-    return "SELECT '"
-        + jobId
-        + "' AS job, region, "
-        + columns
-        + " FROM events WHERE "
-        + filter
-        + (isAggregate ? " GROUP BY region, id % " + KEY_COUNT : "");
+    return String.format(
+        Locale.ROOT,
+        "SELECT '%s' AS job, %s FROM events WHERE id >= %d AND id %% 7 <> %d%s %s",
+        jobId,
+        String.format(Locale.ROOT, query.columnsFormat, factor),
+        getMinimumId(),
+        factor % 7,
+        mode == WriteMode.OVERWRITE_PARTITIONS ? " AND events.region = " + getRegion() : "",
+        query.lastClause);
+  }
+
+  /** One batch for each file, except that a key range must have room for a whole row group. */
+  long getBatchSizeBytes() {
+    return query == Query.ID_TOTALS ? dataset.estimateRowGroupBytes() : 0;
   }
 
   /** Computes the result of {@link #toSql} without a SQL engine. */
   Map<RowGroup, RowDigest> computeExpectedRows() {
-    Map<RowGroup, RowDigest> groups = new HashMap<>();
-    for (long region = 0; region < REGION_COUNT; region++) {
-      if (mode != WriteMode.OVERWRITE_PARTITIONS || region == factor % REGION_COUNT) {
-        groups.put(
-            new RowGroup(jobId, region),
-            computeRegion(region).reduce(RowDigest::addRows).orElseThrow());
-      }
-    }
-    return groups;
-  }
-
-  private Stream<RowDigest> computeRegion(long region) {
-    Stream<Long> ids =
-        IntStream.of(FIRST_IDS)
-            .filter(firstId -> firstId / 10_000 % REGION_COUNT == region)
-            .boxed()
-            .flatMap(firstId -> LongStream.range(firstId, firstId + countRows(firstId)).boxed())
-            .filter(id -> id % 7 != factor % 7);
-    if (!isAggregate) {
-      return ids.map(
-          id -> RowDigest.ofRow(jobId, region, id, id * factor, computeMd5(id.toString())));
-    }
-    return ids
+    return computeOutput(dataset.getFiles().stream().flatMap(List::stream).filter(this::isSelected))
         .collect(
-            Collectors.groupingBy(
-                id -> id % KEY_COUNT, Collectors.summarizingLong(id -> id * factor)))
-        .entrySet()
-        .stream()
-        .map(
-            key ->
-                RowDigest.ofRow(
-                    jobId,
-                    region,
-                    key.getKey(),
-                    key.getValue().getSum(),
-                    key.getValue().getCount()));
+            Collectors.toMap(
+                row -> new RowGroup(jobId, row.region()),
+                row -> RowDigest.ofRow(jobId, row.region(), row.item(), row.amount(), row.note()),
+                RowDigest::addRows));
   }
 
-  private static String computeMd5(String text) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+  /** Lies in the first or the second row group of the first file. */
+  private int getMinimumId() {
+    return factor * 3;
+  }
+
+  private int getRegion() {
+    return factor % InputRow.REGION_COUNT;
+  }
+
+  private boolean isSelected(InputRow row) {
+    return row.id() >= getMinimumId()
+        && row.id() % 7 != factor % 7
+        && (mode != WriteMode.OVERWRITE_PARTITIONS || row.region() == getRegion());
+  }
+
+  private Stream<OutputRow> computeOutput(Stream<InputRow> rows) {
+    return switch (query) {
+      case PROJECTION -> rows.map(this::projectRow);
+      case ID_TOTALS ->
+          groupRows(rows, InputRow::id)
+              .map(
+                  group ->
+                      new OutputRow(
+                          group.get(0).region(),
+                          group.get(0).id(),
+                          sumAmounts(group),
+                          String.valueOf(group.size())));
+      case SHIPMENT_TOTALS ->
+          groupRows(rows, InputRow::shipment)
+              .map(
+                  group ->
+                      new OutputRow(
+                          group.stream().mapToLong(InputRow::region).max().orElseThrow(),
+                          group.size(),
+                          sumAmounts(group),
+                          Collections.min(group.stream().map(InputRow::payload).toList())));
+      case LATEST_ROWS ->
+          groupRows(rows, InputRow::shipment)
+              .map(group -> Collections.max(group, Comparator.comparingLong(InputRow::id)))
+              .map(this::projectRow);
+    };
+  }
+
+  private static <K> Stream<List<InputRow>> groupRows(
+      Stream<InputRow> rows, Function<InputRow, K> getKey) {
+    return rows.collect(Collectors.groupingBy(getKey)).values().stream();
+  }
+
+  private OutputRow projectRow(InputRow row) {
+    return new OutputRow(row.region(), row.id(), row.id() * factor, row.payload());
+  }
+
+  private long sumAmounts(List<InputRow> rows) {
+    return rows.stream().mapToLong(row -> row.id() * factor).sum();
   }
 }

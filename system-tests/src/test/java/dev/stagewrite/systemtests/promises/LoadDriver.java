@@ -6,14 +6,16 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.storage.S3ObjectStore;
+import dev.stagewrite.core.storage.S3Settings;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.systemtests.promises.JobSpecification.Query;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +30,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
- * writers share one table, and a third has its own.
+ * writers share one table, and a third has its own. A fourth, which is optional, runs jobs of the
+ * large dataset.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
  * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
@@ -42,6 +46,7 @@ public final class LoadDriver implements AutoCloseable {
   private static final List<WriteMode> MODES =
       List.of(
           WriteMode.APPEND, WriteMode.APPEND, WriteMode.OVERWRITE, WriteMode.OVERWRITE_PARTITIONS);
+  private static final long PART_SIZE_BYTES = 5 << 20;
   private final History history;
   private final List<TableClients> tables = new ArrayList<>();
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
@@ -52,34 +57,37 @@ public final class LoadDriver implements AutoCloseable {
   private volatile boolean isStopping;
 
   /** Uploads the input, creates the tables and starts the load. */
-  LoadDriver(Map<String, String> variables, Path historyFile, long seed)
-      throws IOException, SQLException {
+  LoadDriver(Map<String, String> variables, Path historyFile, long seed, boolean hasLargeJobs)
+      throws IOException, SQLException, GeneralSecurityException {
     history = new History(historyFile);
     seeds = new Random(seed);
     Environment environment = Environment.fromVariables(variables);
-    Location input = Location.parse("s3://warehouse/promises_input_" + seed);
-    Path inputDirectory =
-        Files.createTempDirectory(historyFile.toAbsolutePath().getParent(), "input");
-    for (Path file : JobSpecification.generateInputs(inputDirectory)) {
-      environment
-          .store()
-          .putObject(
-              input.resolve(file.getFileName().toString()),
-              Payload.of(Files.readAllBytes(file)),
-              WriteCondition.NONE);
-      Files.delete(file);
-    }
-    Files.delete(inputDirectory);
+    Environment uploadEnvironment =
+        Environment.of(
+            new S3ObjectStore(
+                S3Settings.fromVariables(variables).withMaximumPutBytes(PART_SIZE_BYTES)));
     ClusterAccess access = ClusterAccess.fromVariables(variables).orElseThrow();
     CoordinatorClient coordinator = new CoordinatorClient(access);
-    for (String name : List.of("shared", "single")) {
+    HttpClient catalogClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(TlsSetup.createClientContext(variables))
+            .build();
+    for (String name :
+        hasLargeJobs ? List.of("shared", "single", "large") : List.of("shared", "single")) {
+      String suffix = name + "_" + seed;
+      Table table = Table.at(environment, Location.parse("s3://warehouse/promises_" + suffix));
       tables.add(
           new TableClients(
-              Table.at(environment, Location.parse("s3://warehouse/promises_" + name + "_" + seed)),
-              input,
+              table,
+              new StoredInput(
+                  uploadEnvironment,
+                  Location.parse("s3://warehouse/promises_input_" + suffix),
+                  name.equals("large") ? Dataset.LARGE : Dataset.SMALL),
               coordinator,
               history,
-              variables.get("STAGEWRITE_READ_TOKEN")));
+              new RecordingReader(
+                  table, history, catalogClient, variables.get("STAGEWRITE_READ_TOKEN"))));
     }
     environment.parallelism().forEach(tables, TableClients::createTable);
     startClients(access.endpoints());
@@ -92,7 +100,8 @@ public final class LoadDriver implements AutoCloseable {
           "Expected the arguments HISTORY_FILE DURATION_SECONDS SEED");
     }
     try (LoadDriver driver =
-        new LoadDriver(System.getenv(), Path.of(arguments[0]), Long.parseLong(arguments[2]))) {
+        new LoadDriver(
+            System.getenv(), Path.of(arguments[0]), Long.parseLong(arguments[2]), true)) {
       for (int second = 0; second < Integer.parseInt(arguments[1]); second += 5) {
         System.out.printf("second=%d commitCount=%d%n", second, driver.getCommitCount());
         Sleeper.SYSTEM.sleep(Duration.ofSeconds(5));
@@ -100,6 +109,10 @@ public final class LoadDriver implements AutoCloseable {
       driver.finishLoad();
     }
     HistoryChecker.main(new String[] {arguments[0]});
+  }
+
+  int getWriterCount() {
+    return tables.size() + 1;
   }
 
   int getCommitCount() {
@@ -118,16 +131,17 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   private void startClients(List<URI> catalogs) {
-    for (TableClients table : List.of(tables.get(0), tables.get(0), tables.get(1))) {
+    for (TableClients table : Stream.concat(Stream.of(tables.get(0)), tables.stream()).toList()) {
       startLoop(
-          300,
+          50,
           random ->
               table.completeJob(
                   new JobSpecification(
                       "job-" + jobCount.incrementAndGet(),
                       MODES.get(random.nextInt(MODES.size())),
                       random.nextInt(1, 1000),
-                      random.nextInt(4) == 0),
+                      Query.values()[random.nextInt(Query.values().length)],
+                      table.getDataset()),
                   random.nextBoolean()));
     }
     for (TableClients table : tables) {
@@ -139,6 +153,7 @@ public final class LoadDriver implements AutoCloseable {
               table.getReader().readTable(catalogs.get(random.nextInt(catalogs.size())), null));
     }
     startLoop(600, random -> chooseTable(random).interfereWithJob(random));
+    startLoop(3000, random -> chooseTable(random).rollBackTable(random));
     startLoop(1000, random -> chooseTable(random).expireVersions());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
     startLoop(1000, random -> chooseTable(random).collectGarbage());

@@ -30,11 +30,13 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Checks the history of {@link LoadDriver} on real processes that are killed, paused and lose a
  * disk. For a longer run, set {@code -Dstagewrite.rounds} (each round has every fault once, in
- * random order) and {@code -Dstagewrite.seed}.
+ * random order, and the load includes large jobs) and {@code -Dstagewrite.seed}. {@code
+ * -Dstagewrite.tls} turns on TLS.
  */
 class PromisesTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
   private final long seed = Long.getLong("stagewrite.seed", 1);
+  private final int roundCount = Integer.getInteger("stagewrite.rounds", 0);
   private final Random random = new Random(seed);
   private final Set<Node> killedNodes = new HashSet<>();
   private LocalCluster cluster;
@@ -55,10 +57,15 @@ class PromisesTest {
   void historyKeepsEveryPromiseUnderFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path historyFile = directory.resolve("history.jsonl");
-    try (LocalCluster processes = LocalCluster.start(directory, new ClusterSize(3, 2, 3, 2))) {
+    ClusterSize size = new ClusterSize(3, 2, 3, 2);
+    try (LocalCluster processes =
+        Boolean.getBoolean("stagewrite.tls")
+            ? TlsSetup.startCluster(directory, size)
+            : LocalCluster.start(directory, size)) {
       cluster = processes;
       restoreCluster();
-      try (LoadDriver load = new LoadDriver(cluster.getVariables(), historyFile, seed)) {
+      try (LoadDriver load =
+          new LoadDriver(cluster.getVariables(), historyFile, seed, roundCount > 0)) {
         driver = load;
         for (Fault fault : chooseFaults()) {
           System.out.printf(
@@ -82,8 +89,7 @@ class PromisesTest {
 
   private List<Fault> chooseFaults() {
     List<Fault> faults = new ArrayList<>();
-    Collections.nCopies(Integer.getInteger("stagewrite.rounds", 0), List.of(Fault.values()))
-        .forEach(faults::addAll);
+    Collections.nCopies(roundCount, List.of(Fault.values())).forEach(faults::addAll);
     if (faults.isEmpty()) {
       faults.addAll(
           List.of(
@@ -183,7 +189,19 @@ class PromisesTest {
       cluster
           .getAdminClient()
           .setFaults(
-              node, new FaultSettings(random.nextLong(), 0, 0, 50, 0.05, 200, 0, 0, 0, 0.01, 0));
+              node,
+              new FaultSettings(
+                  random.nextLong(),
+                  0,
+                  0,
+                  50,
+                  0.05,
+                  TableClients.LISTING_STALENESS_MILLIS,
+                  0,
+                  0,
+                  0,
+                  0.01,
+                  0));
     }
   }
 
@@ -192,11 +210,11 @@ class PromisesTest {
    * meanwhile.
    */
   private void awaitCommits() {
-    int targetCount = driver.getCommitCount() + 4;
+    int targetCount = driver.getCommitCount() + driver.getWriterCount() + 1;
     long startNanos = System.nanoTime();
     while (driver.getCommitCount() < targetCount) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .as("time without 4 commits, -Dstagewrite.seed=%d", seed)
+          .as("time until commitCount=%d, -Dstagewrite.seed=%d", targetCount, seed)
           .isLessThan(PROGRESS_TIMEOUT);
       Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
     }

@@ -52,15 +52,25 @@ final class RecordingReader {
   private final Table table;
   private final History history;
   private final String readToken;
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client;
 
   /** Every read fetches every file, but equal bytes are decoded once. The key is their SHA-256. */
   private final Map<String, Map<RowGroup, RowDigest>> decodedFiles = new ConcurrentHashMap<>();
 
   private final AtomicReference<HttpResponse<String>> cachedResponse = new AtomicReference<>();
 
-  RecordingReader(Table table, History history, String readToken) {
+  /** The version numbers in a table's metadata. Both are 0 if the table does not exist. */
+  record Versions(long currentVersion, long lastVersion, List<Long> retainedVersions) {
+    static Versions of(TableMetadata metadata) {
+      return new Versions(
+          metadata.currentSnapshot().sequenceNumber(),
+          metadata.lastSequenceNumber(),
+          metadata.snapshots().stream().map(Snapshot::sequenceNumber).toList());
+    }
+  }
+
+  RecordingReader(Table table, History history, HttpClient client, String readToken) {
+    this.client = client;
     this.table = table;
     this.history = history;
     this.readToken = readToken;
@@ -127,10 +137,17 @@ final class RecordingReader {
     return files;
   }
 
-  long readCurrentVersion() {
-    return loadFromPointer()
-        .map(metadata -> metadata.currentSnapshot().sequenceNumber())
-        .orElse(0L);
+  /** Returns the table's versions, or empty if the store did not answer. */
+  Optional<Versions> findVersions() {
+    Event.Call call =
+        history.recordCall(
+            table,
+            Event.Operation.READ,
+            null,
+            null,
+            () -> loadFromPointer().map(Versions::of).orElse(new Versions(0, 0, List.of())));
+    return Optional.ofNullable(call.report())
+        .map(report -> Json.MAPPER.convertValue(report, Versions.class));
   }
 
   private List<Location> readSnapshot(

@@ -1,7 +1,9 @@
 package dev.stagewrite.systemtests.promises;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.VersionManager.RollbackReport;
 import dev.stagewrite.systemtests.promises.Violation.Promise;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -16,8 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Checks the events of one table. It learns from the responses only which job has which version,
- * and computes each version's rows itself, by applying the jobs in version order.
+ * Checks the events of one table. It learns from the responses only which job has which version and
+ * which version each rollback undid, and computes each version's rows itself, by applying the jobs
+ * in version order.
  */
 final class TableChecker {
   private static final Set<ErrorCode> TRANSIENT_CODES =
@@ -30,6 +34,11 @@ final class TableChecker {
   private final Map<String, Long> versionByJob = new HashMap<>();
   private final Map<Long, Map<RowGroup, RowDigest>> expectedRows =
       new HashMap<>(Map.of(0L, Map.of()));
+  private final Map<String, Map<RowGroup, RowDigest>> rowsByJob;
+
+  /** The version that a rollback restored, by the last version at that time. */
+  private final Map<Long, Long> restoredVersions = new HashMap<>();
+
   private final Set<Violation> violations = new LinkedHashSet<>();
 
   TableChecker(List<Event> events) {
@@ -38,6 +47,10 @@ final class TableChecker {
     this.reads = selectEvents(Event.Read.class);
     selectEvents(Event.Submission.class)
         .forEach(submission -> jobs.put(submission.job().jobId(), submission.job()));
+    rowsByJob =
+        jobs.values().parallelStream()
+            .collect(
+                Collectors.toMap(JobSpecification::jobId, JobSpecification::computeExpectedRows));
   }
 
   List<Violation> findViolations() {
@@ -46,6 +59,9 @@ final class TableChecker {
         .filter(Objects::nonNull)
         .forEach(result -> assignVersion(result.version(), result.jobId()));
     reads.forEach(read -> read.retainedJobs().forEach(this::assignVersion));
+    calls.stream()
+        .flatMap(call -> findRollback(call).stream())
+        .forEach(report -> restoredVersions.put(report.previousVersion(), report.version()));
     computeExpectedRows();
     reads.forEach(this::checkRows);
     checkRealTimeOrder();
@@ -69,10 +85,36 @@ final class TableChecker {
     }
   }
 
+  /** Returns the response of a rollback that changed the table. */
+  private static Optional<RollbackReport> findRollback(Event.Call call) {
+    return Optional.ofNullable(call.operation() == Event.Operation.ROLLBACK ? call.report() : null)
+        .map(report -> Json.MAPPER.convertValue(report, RollbackReport.class))
+        .filter(report -> report.version() != report.previousVersion());
+  }
+
+  /** Returns the version that was current when {@code version} was committed. */
+  private long getPredecessor(long version) {
+    return restoredVersions.getOrDefault(version - 1, version - 1);
+  }
+
+  /** Numbers the table's states in order: each commit, then the rollback that may follow it. */
+  private static long computeStateIndex(long lastVersion, boolean isRolledBack) {
+    return 2 * lastVersion + (isRolledBack ? 1 : 0);
+  }
+
+  private static long computeStateIndex(Event.Read read) {
+    long lastVersion = read.computeLastVersion();
+    return computeStateIndex(lastVersion, read.currentVersion() != lastVersion);
+  }
+
+  private long getCurrentVersion(long stateIndex) {
+    return stateIndex % 2 == 0 ? stateIndex / 2 : getPredecessor(stateIndex / 2 + 1);
+  }
+
   private void computeExpectedRows() {
     for (Map.Entry<Long, String> entry : jobByVersion.entrySet()) {
       JobSpecification job = jobs.get(entry.getValue());
-      Map<RowGroup, RowDigest> previous = expectedRows.get(entry.getKey() - 1);
+      Map<RowGroup, RowDigest> previous = expectedRows.get(getPredecessor(entry.getKey()));
       if (job == null || previous == null) {
         addViolation(
             Promise.P3,
@@ -81,17 +123,16 @@ final class TableChecker {
       }
       Map<RowGroup, RowDigest> rows = new HashMap<>(previous);
       rows.keySet().removeAll(selectReplacedGroups(job, previous));
-      rows.putAll(job.computeExpectedRows());
+      rows.putAll(rowsByJob.get(job.jobId()));
       expectedRows.put(entry.getKey(), rows);
     }
   }
 
-  private static Set<RowGroup> selectReplacedGroups(
-      JobSpecification job, Map<RowGroup, RowDigest> rows) {
+  private Set<RowGroup> selectReplacedGroups(JobSpecification job, Map<RowGroup, RowDigest> rows) {
     if (job.mode() != WriteMode.OVERWRITE_PARTITIONS) {
       return job.mode() == WriteMode.OVERWRITE ? rows.keySet() : Set.of();
     }
-    Set<RowGroup> written = job.computeExpectedRows().keySet();
+    Set<RowGroup> written = rowsByJob.get(job.jobId()).keySet();
     return rows.keySet().stream()
         .filter(group -> written.contains(new RowGroup(job.jobId(), group.region())))
         .collect(Collectors.toSet());
@@ -134,21 +175,28 @@ final class TableChecker {
     }
   }
 
-  /** A read returns at least every version that was acknowledged or read before it started. */
+  /** A read reflects every commit and rollback that was acknowledged or read before it started. */
   private void checkRealTimeOrder() {
-    NavigableMap<Long, Long> versionByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-    calls.stream()
-        .filter(call -> call.result() != null)
-        .forEach(call -> versionByTime.merge(call.endNanos(), call.result().version(), Math::max));
-    reads.forEach(read -> versionByTime.merge(read.endNanos(), read.currentVersion(), Math::max));
-    long maximumVersion = 0;
-    for (Map.Entry<Long, Long> entry : versionByTime.entrySet()) {
-      maximumVersion = Math.max(maximumVersion, entry.getValue());
-      entry.setValue(maximumVersion);
+    NavigableMap<Long, Long> indexByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    for (Event.Call call : calls) {
+      Optional.ofNullable(call.result())
+          .map(result -> computeStateIndex(result.version(), false))
+          .or(
+              () ->
+                  findRollback(call)
+                      .map(report -> computeStateIndex(report.previousVersion(), true)))
+          .ifPresent(index -> indexByTime.merge(call.endNanos(), index, Math::max));
+    }
+    reads.forEach(read -> indexByTime.merge(read.endNanos(), computeStateIndex(read), Math::max));
+    long maximumIndex = 0;
+    for (Map.Entry<Long, Long> entry : indexByTime.entrySet()) {
+      maximumIndex = Math.max(maximumIndex, entry.getValue());
+      entry.setValue(maximumIndex);
     }
     for (Event.Read read : reads) {
-      long knownVersion = versionByTime.lowerEntry(read.startNanos()).getValue();
-      if (read.currentVersion() < knownVersion) {
+      long knownIndex = indexByTime.lowerEntry(read.startNanos()).getValue();
+      long readIndex = computeStateIndex(read);
+      if (readIndex < knownIndex || read.currentVersion() != getCurrentVersion(readIndex)) {
         addViolation(
             read.source() == Event.Source.CATALOG ? Promise.CATALOG_FRESHNESS : Promise.P3,
             "the read at startNanos="
@@ -156,7 +204,7 @@ final class TableChecker {
                 + " got version "
                 + read.currentVersion()
                 + " after version "
-                + knownVersion
+                + getCurrentVersion(Math.max(knownIndex, readIndex))
                 + " was visible");
       }
     }
@@ -169,9 +217,10 @@ final class TableChecker {
             .toList();
     for (Event.Read read : reads) {
       LongStream.concat(
-              LongStream.rangeClosed(
-                  Math.max(1, read.currentVersion() - TableClients.RETAINED_VERSION_COUNT + 1),
-                  read.currentVersion()),
+              LongStream.iterate(computeStateIndex(read), index -> index > 1, index -> index - 1)
+                  .map(this::getCurrentVersion)
+                  .distinct()
+                  .limit(TableClients.RETAINED_VERSION_COUNT),
               tags.stream()
                   .filter(tag -> tag.endNanos() < read.startNanos())
                   .mapToLong(Event.Call::version))
@@ -197,7 +246,8 @@ final class TableChecker {
             .filter(Objects::nonNull)
             .reduce(planning.version(), Math::max);
     if (version != null && expectedRows.containsKey(version)) {
-      selectReplacedGroups(jobs.get(planning.jobId()), expectedRows.get(version - 1)).stream()
+      selectReplacedGroups(jobs.get(planning.jobId()), expectedRows.get(getPredecessor(version)))
+          .stream()
           .filter(group -> versionByJob.get(group.jobId()) > baseVersion)
           .forEach(
               group ->
@@ -214,9 +264,7 @@ final class TableChecker {
   private void checkResponse(Event.Call call) {
     if (call.result() != null && jobs.containsKey(call.jobId())) {
       long expectedCount =
-          jobs.get(call.jobId()).computeExpectedRows().values().stream()
-              .mapToLong(RowDigest::rowCount)
-              .sum();
+          rowsByJob.get(call.jobId()).values().stream().mapToLong(RowDigest::rowCount).sum();
       if (call.result().rowCount() != expectedCount
           || !call.result().jobId().equals(call.jobId())) {
         addViolation(
@@ -239,10 +287,18 @@ final class TableChecker {
               + " was reported as aborted, but has version "
               + versionByJob.get(call.jobId()));
     }
+    boolean isRollback = call.operation() == Event.Operation.ROLLBACK;
     boolean isDocumented =
         switch (code) {
           case CONFLICT ->
-              jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).mode() != WriteMode.APPEND;
+              isRollback
+                  || (jobs.containsKey(call.jobId())
+                      && jobs.get(call.jobId()).mode() != WriteMode.APPEND);
+          case INVALID_INPUT ->
+              isRollback
+                  && reads.stream()
+                      .filter(read -> read.startNanos() > call.endNanos())
+                      .noneMatch(read -> read.retainedJobs().containsKey(call.version()));
           case JOB_ABORTED ->
               calls.stream()
                   .anyMatch(

@@ -1,6 +1,7 @@
 package dev.stagewrite.systemtests.promises;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
@@ -19,16 +20,18 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.systemtests.promises.JobSpecification.Query;
+import dev.stagewrite.systemtests.promises.RecordingReader.Versions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that clients perform on one table, each recorded in the history. Thread-safe. */
@@ -36,11 +39,14 @@ final class TableClients {
   /** The {@code --retain-last} of every expiry. Its {@code --older-than} is zero. */
   static final int RETAINED_VERSION_COUNT = 3;
 
+  /** The staleness that a test may inject into listings. */
+  static final int LISTING_STALENESS_MILLIS = 200;
+
   private static final InjectedFaults FAULTS = new InjectedFaults(0.25, 2, 0.1, 300);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private final Table table;
-  private final Location input;
+  private final StoredInput input;
   private final JobService coordinator;
   private final History history;
   private final RecordingReader reader;
@@ -49,16 +55,24 @@ final class TableClients {
   private final AtomicInteger commitCount = new AtomicInteger();
 
   TableClients(
-      Table table, Location input, JobService coordinator, History history, String readToken) {
+      Table table,
+      StoredInput input,
+      JobService coordinator,
+      History history,
+      RecordingReader reader) {
     this.table = table;
     this.input = input;
     this.coordinator = coordinator;
     this.history = history;
-    this.reader = new RecordingReader(table, history, readToken);
+    this.reader = reader;
   }
 
   RecordingReader getReader() {
     return reader;
+  }
+
+  Dataset getDataset() {
+    return input.getDataset();
   }
 
   int getCommitCount() {
@@ -67,7 +81,14 @@ final class TableClients {
 
   /** Publishes version 1 and tags it, so that it must outlive every expiry. */
   void createTable() {
-    completeJob(new JobSpecification("first", WriteMode.OVERWRITE, 1, false), true);
+    input.uploadFirstFile("first");
+    awaitInjectedStaleness();
+    for (Query query : Query.values()) {
+      assertThat(coordinator.explainQuery(createRequest(specifyFirstJob(query))).method())
+          .as("the method of query %s", query)
+          .startsWith(query.expectedMethod);
+    }
+    completeJob(specifyFirstJob(Query.PROJECTION), true);
     history.recordCall(
         table,
         Event.Operation.TAG,
@@ -76,11 +97,19 @@ final class TableClients {
         () -> new VersionManager(table).createTag("audit", 1L, false));
   }
 
+  private JobSpecification specifyFirstJob(Query query) {
+    return new JobSpecification("first", WriteMode.OVERWRITE, 1, query, getDataset());
+  }
+
   /**
    * Repeats a job until it is committed or aborted. After a conflict it commits on the current
    * version, or aborts.
    */
   void completeJob(JobSpecification job, boolean overridesConflict) {
+    while (!changeInput(Event.Operation.UPLOAD_INPUT, job, input::uploadFirstFile)) {
+      Sleeper.SYSTEM.sleep(RETRY_DELAY);
+    }
+    awaitInjectedStaleness();
     history.addEvent(new Event.Submission(getName(), job));
     submittedJobs.add(job);
     Event.Call call = runJob(job);
@@ -89,7 +118,9 @@ final class TableClients {
         Sleeper.SYSTEM.sleep(RETRY_DELAY);
         call = runJob(job);
       } else if (overridesConflict) {
-        call = commitJob(job.jobId(), findCurrentVersion().orElse(null));
+        call =
+            commitJob(
+                job.jobId(), reader.findVersions().map(Versions::currentVersion).orElse(null));
       } else {
         call = abortJob(job.jobId());
       }
@@ -98,6 +129,44 @@ final class TableClients {
     if (call.result() != null) {
       commitCount.incrementAndGet();
     }
+    changeInput(Event.Operation.DELETE_INPUT, job, input::deleteFirstFile);
+  }
+
+  /**
+   * A restarted node has lost its injected faults, and advertises a bound of zero that the other
+   * nodes do not keep. The planner's own wait then does not cover the injected staleness.
+   */
+  private static void awaitInjectedStaleness() {
+    Sleeper.SYSTEM.sleep(Duration.ofMillis(LISTING_STALENESS_MILLIS));
+  }
+
+  /** Returns whether the store answered the request. */
+  private boolean changeInput(
+      Event.Operation operation, JobSpecification job, Predicate<String> request) {
+    return history
+            .recordCall(table, operation, job.jobId(), null, () -> request.test(job.jobId()))
+            .failure()
+        == null;
+  }
+
+  /**
+   * Rolls back to a retained version, in a race with commits, expiry and cleanup. One thread calls
+   * it, and never twice between two commits, so the response locates it among the versions.
+   */
+  void rollBackTable(Random random) {
+    reader
+        .findVersions()
+        .filter(versions -> versions.currentVersion() == versions.lastVersion())
+        .map(Versions::retainedVersions)
+        .map(versions -> versions.get(random.nextInt(versions.size())))
+        .ifPresent(
+            version ->
+                history.recordCall(
+                    table,
+                    Event.Operation.ROLLBACK,
+                    null,
+                    version,
+                    () -> new VersionManager(table).rollBack(version, false)));
   }
 
   /** Acts as a second committer of a running job, or sometimes aborts it. */
@@ -169,13 +238,18 @@ final class TableClients {
         .toList();
   }
 
+  private QueryRequest createRequest(JobSpecification job) {
+    return QueryRequest.of(
+            job.jobId(),
+            table.getLocation(),
+            job.toSql(),
+            Map.of("events", input.getPrefixes(job.jobId())))
+        .withMode(job.mode())
+        .withPartitionBy(List.of("region"))
+        .withBatchSizeBytes(job.getBatchSizeBytes());
+  }
+
   private Event.Call runJob(JobSpecification job) {
-    QueryRequest query =
-        QueryRequest.of(
-                job.jobId(), table.getLocation(), job.toSql(), Map.of("events", List.of(input)))
-            .withMode(job.mode())
-            .withPartitionBy(List.of("region"))
-            .withBatchSizeBytes(0L);
     return history.recordCall(
         table,
         Event.Operation.RUN,
@@ -183,24 +257,18 @@ final class TableClients {
         null,
         () ->
             coordinator
-                .runJob(new JobSubmission(query, true, FAULTS), this::recordPlanning)
+                .runJob(new JobSubmission(createRequest(job), true, FAULTS), this::recordPlanning)
                 .result());
   }
 
   private void recordPlanning(JobProgress progress) {
     String jobId = progress.key().jobId();
     if (progress.phase() == JobProgress.Phase.RUNNING && plannedJobIds.add(jobId)) {
-      findCurrentVersion()
+      reader
+          .findVersions()
+          .map(Versions::lastVersion)
           .ifPresent(version -> history.addEvent(new Event.Planning(getName(), jobId, version)));
     }
-  }
-
-  private Optional<Long> findCurrentVersion() {
-    return Optional.ofNullable(
-            history
-                .recordCall(table, Event.Operation.READ, null, null, reader::readCurrentVersion)
-                .report())
-        .map(JsonNode::asLong);
   }
 
   private Event.Call commitJob(String jobId, @Nullable Long baseVersion) {

@@ -1,0 +1,52 @@
+package dev.stagewrite.systemtests.promises;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The rows of a job's input files. The last three files repeat earlier ones byte for byte. */
+enum Dataset {
+  /** The output of the first file exceeds 64 KiB, above which the store replicates a body file. */
+  SMALL(9, 6000, 16),
+
+  /**
+   * A job has more than one range of 1,000 batches. The first file is a multipart upload of three
+   * parts, and its output is about 8 MB.
+   */
+  LARGE(1100, 10_000, 1000);
+
+  static final int ROWS_PER_ROW_GROUP = 2048;
+  private static final int SMALL_FILE_ROW_COUNT = 100;
+  private static final int SMALL_PAYLOAD_BYTES = 16;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
+  private final List<List<InputRow>> files;
+
+  Dataset(int distinctFileCount, int firstRowCount, int firstPayloadBytes) {
+    files =
+        IntStream.concat(IntStream.range(0, distinctFileCount), IntStream.of(1, 1, 2))
+            .mapToObj(
+                index ->
+                    index == 0
+                        ? generateFile(index, firstRowCount, firstPayloadBytes)
+                        : generateFile(index, SMALL_FILE_ROW_COUNT, SMALL_PAYLOAD_BYTES))
+            .toList();
+  }
+
+  private static List<InputRow> generateFile(long fileIndex, int rowCount, int payloadBytes) {
+    return LongStream.range(0, rowCount)
+        .mapToObj(
+            rowIndex ->
+                InputRow.generateRow(fileIndex * InputRow.IDS_PER_FILE + rowIndex, payloadBytes))
+        .toList();
+  }
+
+  /** Returns about the size of the largest row group. */
+  long estimateRowGroupBytes() {
+    return (long) ROWS_PER_ROW_GROUP * files.get(0).get(0).payload().length();
+  }
+
+  List<List<InputRow>> getFiles() {
+    return files;
+  }
+}
