@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
     name = "fault-overhead",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    footer = "%nExample: bin/benchmark fault-overhead --faults none,slow_worker")
+    footer = {"%nExamples (the second is a job of about three minutes on four cores):", "  bin/benchmark fault-overhead --faults none,slow_worker", "  bin/benchmark fault-overhead --faults none,combined --workers 4 --batches 4000 --warm-ups 0"})
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
   private static final int STORE_COUNT = 3;

@@ -1,5 +1,6 @@
 package dev.stagewrite.benchmarks.cluster;
 
+import java.math.BigInteger;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cluster.http.CoordinatorClient;
@@ -45,8 +46,10 @@ public final class SyntheticCluster implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("stagewrite-benchmark-");
   private final LocalCluster cluster;
   private final Environment environment;
-  private final Map<String, String> expectedChecksums = new HashMap<>();
+  private final Map<String, Checksum> expectedChecksums = new HashMap<>();
   private int fileCount;
+
+  private record Checksum(long rowCount, BigInteger hashSum) {}
 
   /** Starts the processes. */
   public SyntheticCluster(ClusterSize size) throws IOException {
@@ -129,14 +132,11 @@ public final class SyntheticCluster implements AutoCloseable {
    */
   public void checkResult(QueryRequest request) throws SQLException {
     if (!expectedChecksums.containsKey(request.sql())) {
-      expectedChecksums.put(
-          request.sql(),
-          computeChecksum(
-              IntStream.range(0, fileCount).mapToObj(this::getLocalFile).toList(), request.sql()));
+expectedChecksums.put(request.sql(), computeExpectedChecksum(request.sql()));
     }
     TableMetadata metadata = Table.at(environment, request.table()).loadHead().metadata();
     Path copies = directory.resolve("result");
-    String actual =
+    Checksum actual =
         computeChecksum(
             environment
                 .parallelism()
@@ -157,6 +157,18 @@ public final class SyntheticCluster implements AutoCloseable {
     }
   }
 
+  /** Runs the row-local {@code sql} once for all whole repetitions of the distinct files. */
+  private Checksum computeExpectedChecksum(String sql) throws SQLException {
+    List<Path> files =
+        IntStream.range(0, Math.min(fileCount, DISTINCT_FILE_COUNT)).mapToObj(this::getLocalFile).toList();
+    int repetitionCount = fileCount / files.size();
+    Checksum repeated = computeChecksum(files, sql);
+    Checksum remainder = computeChecksum(files.subList(0, fileCount % files.size()), sql);
+    return new Checksum(
+        repeated.rowCount() * repetitionCount + remainder.rowCount(),
+        repeated.hashSum().multiply(BigInteger.valueOf(repetitionCount)).add(remainder.hashSum()));
+  }
+
   private Path copyFile(Location source, Path targetDirectory) {
     try {
       return Files.write(
@@ -171,18 +183,19 @@ public final class SyntheticCluster implements AutoCloseable {
    * Returns the row count and the sum of the id hashes of {@code sql}, with {@code files} as its
    * input.
    */
-  private static String computeChecksum(List<Path> files, String sql) throws SQLException {
+  private static Checksum computeChecksum(List<Path> files, String sql) throws SQLException {
+if (files.isEmpty()) {return new Checksum(0, BigInteger.ZERO);}
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement();
         ResultSet result =
             statement.executeQuery(
                 "WITH events AS (FROM read_parquet("
                     + Sql.quoteList(files)
-                    + ")) SELECT count(*) || ' ' || sum(hash(id)) FROM ("
+                    + ")) SELECT count(*), sum(hash(id)) FROM ("
                     + sql
                     + ")")) {
       result.next();
-      return result.getString(1);
+      return new Checksum(result.getLong(1), new BigInteger(result.getString(2)));
     }
   }
 
