@@ -33,7 +33,11 @@ import picocli.CommandLine.Option;
     name = "fault-overhead",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    footer = {"%nExamples (the second is a job of about three minutes on four cores):", "  bin/benchmark fault-overhead --faults none,slow_worker", "  bin/benchmark fault-overhead --faults none,combined --workers 4 --batches 4000 --warm-ups 0"})
+    footer = {
+      "%nExamples (the second is a job of about three minutes on four cores):",
+      "  bin/benchmark fault-overhead --faults none,slow_worker",
+      "  bin/benchmark fault-overhead --faults none,combined --workers 4 --batches 4000 --warm-ups 0"
+    })
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
   private static final int STORE_COUNT = 3;
@@ -62,8 +66,11 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   @Option(names = "--workers", description = "Worker processes with one slot each.")
   private int workerCount = 8;
 
-  @Option(names = "--batches", description = "Batches of 300,000 rows.")
+  @Option(names = "--batches", description = "Batches in each run.")
   private int batchCount = 240;
+
+  @Option(names = "--rows", description = "Rows in each batch; the default takes about 0.2 s.")
+  private int rowsPerBatch = 300_000;
 
   @Option(names = "--runs", description = "Timed runs with each fault.")
   private int runCount = 3;
@@ -85,7 +92,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     try (SyntheticCluster cluster =
         new SyntheticCluster(new ClusterSize(STORE_COUNT, 2, workerCount, 1))) {
-      cluster.generateInput(batchCount, 300_000);
+      cluster.generateInput(batchCount, rowsPerBatch);
       for (int runIndex = 0; runIndex < warmUpRunCount; runIndex++) {
         timeJob(cluster, Fault.NONE);
       }

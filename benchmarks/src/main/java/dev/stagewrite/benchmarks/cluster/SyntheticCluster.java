@@ -1,6 +1,5 @@
 package dev.stagewrite.benchmarks.cluster;
 
-import java.math.BigInteger;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cluster.http.CoordinatorClient;
@@ -16,6 +15,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -132,7 +132,7 @@ public final class SyntheticCluster implements AutoCloseable {
    */
   public void checkResult(QueryRequest request) throws SQLException {
     if (!expectedChecksums.containsKey(request.sql())) {
-expectedChecksums.put(request.sql(), computeExpectedChecksum(request.sql()));
+      expectedChecksums.put(request.sql(), computeExpectedChecksum(request.sql()));
     }
     TableMetadata metadata = Table.at(environment, request.table()).loadHead().metadata();
     Path copies = directory.resolve("result");
@@ -160,7 +160,9 @@ expectedChecksums.put(request.sql(), computeExpectedChecksum(request.sql()));
   /** Runs the row-local {@code sql} once for all whole repetitions of the distinct files. */
   private Checksum computeExpectedChecksum(String sql) throws SQLException {
     List<Path> files =
-        IntStream.range(0, Math.min(fileCount, DISTINCT_FILE_COUNT)).mapToObj(this::getLocalFile).toList();
+        IntStream.range(0, Math.min(fileCount, DISTINCT_FILE_COUNT))
+            .mapToObj(this::getLocalFile)
+            .toList();
     int repetitionCount = fileCount / files.size();
     Checksum repeated = computeChecksum(files, sql);
     Checksum remainder = computeChecksum(files.subList(0, fileCount % files.size()), sql);
@@ -184,7 +186,9 @@ expectedChecksums.put(request.sql(), computeExpectedChecksum(request.sql()));
    * input.
    */
   private static Checksum computeChecksum(List<Path> files, String sql) throws SQLException {
-if (files.isEmpty()) {return new Checksum(0, BigInteger.ZERO);}
+    if (files.isEmpty()) {
+      return new Checksum(0, BigInteger.ZERO);
+    }
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement();
         ResultSet result =

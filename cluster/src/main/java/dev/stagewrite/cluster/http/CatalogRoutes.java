@@ -43,6 +43,7 @@ final class CatalogRoutes {
     this.catalog = catalog;
     this.loadTimer =
         Timer.builder("stagewrite.catalog.load")
+            .description("Time to answer a request for a table")
             .serviceLevelObjectives(
                 Duration.ofMillis(2),
                 Duration.ofMillis(10),

@@ -1,23 +1,22 @@
 package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
-import dev.stagewrite.cluster.coordinator.ClusterStatus;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.JobStatus;
-import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.query.QueryRequest;
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -115,26 +114,34 @@ public final class CoordinatorServer implements AutoCloseable {
               "stagewrite.coordinator." + event.name().toLowerCase(Locale.ROOT),
               coordinator.getCounters(),
               counters -> (double) counters.getCount(event))
+          .description(event.getDescription())
           .register(registry);
     }
-    Map<String, Function<ClusterStatus, Number>> gauges =
-        Map.of(
-            "active", status -> status.epoch() == CoordinatorMessage.STANDBY_EPOCH ? 0 : 1,
-            "workers", status -> status.workers().size(),
-            "slots", status -> status.workers().stream().mapToInt(WorkerStatus::slotCount).sum(),
-            "running_jobs",
-                status -> status.jobs().stream().filter(job -> !job.progress().hasEnded()).count(),
-            "missing_batches",
-                status ->
-                    status.jobs().stream()
-                        .map(JobStatus::progress)
-                        .filter(progress -> !progress.hasEnded())
-                        .mapToLong(progress -> progress.batchCount() - progress.stagedBatchCount())
-                        .sum());
-    gauges.forEach(
-        (name, value) ->
-            Gauge.builder(
-                    "stagewrite.coordinator." + name, () -> value.apply(coordinator.getStatus()))
-                .register(registry));
+    server.addGauge(
+        "coordinator.active", "1 while it holds the lease", () -> coordinator.isActive() ? 1 : 0);
+    server.addGauge(
+        "coordinator.workers",
+        "Registered workers",
+        () -> coordinator.getStatus().workers().size());
+    server.addGauge(
+        "coordinator.slots",
+        "Slots of the registered workers",
+        () -> coordinator.getStatus().workers().stream().mapToInt(WorkerStatus::slotCount).sum());
+    server.addGauge(
+        "coordinator.running_jobs", "Jobs that have not ended", () -> listRunningJobs().size());
+    server.addGauge(
+        "coordinator.missing_batches",
+        "Batches of running jobs that are not staged",
+        () ->
+            listRunningJobs().stream()
+                .mapToLong(progress -> progress.batchCount() - progress.stagedBatchCount())
+                .sum());
+  }
+
+  private List<JobProgress> listRunningJobs() {
+    return coordinator.getStatus().jobs().stream()
+        .map(JobStatus::progress)
+        .filter(progress -> !progress.hasEnded())
+        .toList();
   }
 }

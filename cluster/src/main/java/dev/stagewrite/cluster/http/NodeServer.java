@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.coordinator.NotActiveException;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -105,6 +106,10 @@ final class NodeServer implements AutoCloseable {
 
   MeterRegistry getRegistry() {
     return registry;
+  }
+
+  void addGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder("stagewrite." + name, value).description(description).register(registry);
   }
 
   int getPort() {

@@ -3,7 +3,6 @@ package dev.stagewrite.cluster.http;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.worker.Worker;
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.UpgradeRejectedException;
@@ -19,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,31 +161,32 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   private void registerMetrics(MeterRegistry registry) {
-    Map<String, Function<Worker.Status, Number>> gauges =
-        Map.of(
-            "coordinators",
-            Worker.Status::coordinatorCount,
-            "slots",
-            Worker.Status::slotCount,
-            "busy_slots",
-            Worker.Status::busySlotCount,
-            "attempts",
-            Worker.Status::attemptCount,
-            "loaded_jobs",
-            Worker.Status::loadedJobCount);
-    gauges.forEach(
-        (name, value) ->
-            Gauge.builder("stagewrite.worker." + name, () -> value.apply(worker.getStatus()))
-                .register(registry));
+    server.addGauge(
+        "worker.coordinators",
+        "Connected coordinators",
+        () -> worker.getStatus().coordinatorCount());
+    server.addGauge("worker.slots", "Configured slots", () -> worker.getStatus().slotCount());
+    server.addGauge(
+        "worker.busy_slots",
+        "Slots that hold an attempt",
+        () -> worker.getStatus().busySlotCount());
+    server.addGauge(
+        "worker.attempts", "Attempts in any phase", () -> worker.getStatus().attemptCount());
+    server.addGauge(
+        "worker.loaded_jobs",
+        "Jobs whose plan and engines are loaded",
+        () -> worker.getStatus().loadedJobCount());
     FunctionCounter.builder(
             "stagewrite.worker.staged_attempts",
             worker,
             source -> (double) source.getStatus().stagedAttemptCount())
+        .description("Attempts that succeeded")
         .register(registry);
     FunctionCounter.builder(
             "stagewrite.worker.failed_attempts",
             worker,
             source -> (double) source.getStatus().failedAttemptCount())
+        .description("Attempts that failed")
         .register(registry);
   }
 }

@@ -11,19 +11,29 @@ import java.util.stream.Stream;
 public final class EventCounters {
   /** What is counted. */
   public enum Event {
-    ASSIGNED_ATTEMPTS,
-    SPECULATIVE_ATTEMPTS,
-    MOVED_ATTEMPTS,
-    CANCELLED_ATTEMPTS,
-    FAILED_ATTEMPTS,
-    LOST_WORKERS,
-    STAGED_BATCHES,
-    STAGED_ROWS,
-    STAGED_BYTES,
-    COMMITTED_JOBS,
-    FAILED_JOBS,
-    CLEANED_JOBS,
-    TAKEOVERS
+    ASSIGNED_ATTEMPTS("Attempts sent to workers"),
+    SPECULATIVE_ATTEMPTS("Attempts that duplicate a straggler"),
+    MOVED_ATTEMPTS("Prefetched attempts moved to another worker"),
+    CANCELLED_ATTEMPTS("Attempts whose result was no longer needed"),
+    FAILED_ATTEMPTS("Attempts that failed"),
+    LOST_WORKERS("Workers that disconnected or became unresponsive"),
+    STAGED_BATCHES("Batches whose record was collected"),
+    STAGED_ROWS("Rows of the staged batches"),
+    STAGED_BYTES("File bytes of the staged batches"),
+    COMMITTED_JOBS("Jobs that ended as committed"),
+    FAILED_JOBS("Jobs that stopped or were aborted"),
+    CLEANED_JOBS("Ended jobs whose losing attempts and records were deleted"),
+    TAKEOVERS("Acquisitions of the lease");
+
+    private final String description;
+
+    Event(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
   }
 
   private final Map<Event, LongAdder> counts =

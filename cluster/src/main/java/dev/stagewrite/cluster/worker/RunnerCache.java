@@ -8,6 +8,7 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.execution.BatchRunner;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,16 +26,16 @@ final class RunnerCache {
   private static final int IDLE_ENTRY_LIMIT = 8;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private final Environment environment;
-  private final Path scratchDirectory;
-  private final long slotMemoryBytes;
+  private final EngineSettings engineSettings;
+  private final SpareEngine spareEngine = new SpareEngine();
 
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes) {
     this.environment = environment;
-    this.scratchDirectory = scratchDirectory;
-    this.slotMemoryBytes = slotMemoryBytes;
+    this.engineSettings =
+        EngineSettings.of(scratchDirectory, 1).withMemoryLimitBytes(slotMemoryBytes);
   }
 
   /** A job and its runner, which are loaded on first use. Closing it ends one use. */
@@ -70,7 +71,7 @@ final class RunnerCache {
 
     synchronized BatchRunner loadRunner() {
       if (runner == null) {
-        runner = new BatchRunner(loadJob(), scratchDirectory, slotMemoryBytes);
+        runner = new BatchRunner(loadJob(), engineSettings, spareEngine::takeEngine);
       }
       return runner;
     }
@@ -128,5 +129,10 @@ final class RunnerCache {
       }
     }
     released.forEach(Entry::closeRunner);
+    if (isStopping) {
+      spareEngine.close();
+    } else if (!released.isEmpty()) {
+      spareEngine.replenishSpare();
+    }
   }
 }

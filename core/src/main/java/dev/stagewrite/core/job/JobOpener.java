@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,11 +158,8 @@ public final class JobOpener {
     JobDefinition definition = planner.defineJob(head);
     String planId = table.getEnvironment().generateUuid();
     JobPlan plan =
-        writeBatchInputs(
+        writePlanFiles(
             jobId, planId, options, definition, head.map(TableHead::getCurrentVersion).orElse(0L));
-    table.writeFile(
-        Job.getHeaderLocation(table.getLayout().getPlanPrefix(jobId, planId)),
-        Json.encodeRecord(plan));
     return new Job(table, jobId, planId, plan);
   }
 
@@ -169,7 +167,7 @@ public final class JobOpener {
     return Digests.computeSha256(Json.encodeRecord(job.getPlan()));
   }
 
-  private JobPlan writeBatchInputs(
+  private JobPlan writePlanFiles(
       String jobId,
       String planId,
       Map<String, String> options,
@@ -191,6 +189,8 @@ public final class JobOpener {
                     Job.getAttachmentLocation(prefix, entry.getKey()),
                     entry.getValue(),
                     WriteCondition.NONE));
+    // The first chunk is written together with the header, which saves a small job one round trip.
+    Map<Location, byte[]> lastFiles = new ConcurrentSkipListMap<>();
     List<String> chunkHashes =
         parallelism.map(
             IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
@@ -200,22 +200,32 @@ public final class JobOpener {
                       inputs.subList(
                           chunkIndex * CHUNK_SIZE,
                           Math.min(inputs.size(), (chunkIndex + 1) * CHUNK_SIZE)));
-              table.writeFile(Job.getChunkLocation(prefix, chunkIndex), content);
+              Location location = Job.getChunkLocation(prefix, chunkIndex);
+              if (chunkIndex == 0) {
+                lastFiles.put(location, content);
+              } else {
+                table.writeFile(location, content);
+              }
               return Digests.computeSha256(content);
             });
-    return new JobPlan(
-        new TreeMap<>(options),
-        definition.mode(),
-        definition.definition(),
-        baseVersion,
-        definition.readsTable(),
-        definition.isDeterministic(),
-        inputs.size(),
-        definition.intermediateBatchCount(),
-        rangeSize,
-        CHUNK_SIZE,
-        chunkHashes,
-        definition.producer());
+    JobPlan plan =
+        new JobPlan(
+            new TreeMap<>(options),
+            definition.mode(),
+            definition.definition(),
+            baseVersion,
+            definition.readsTable(),
+            definition.isDeterministic(),
+            inputs.size(),
+            definition.intermediateBatchCount(),
+            rangeSize,
+            CHUNK_SIZE,
+            chunkHashes,
+            definition.producer());
+    lastFiles.put(Job.getHeaderLocation(prefix), Json.encodeRecord(plan));
+    parallelism.forEach(
+        List.copyOf(lastFiles.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
+    return plan;
   }
 
   private static String hashOptions(Map<String, String> options) {

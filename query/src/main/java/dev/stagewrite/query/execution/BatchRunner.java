@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * Runs batches of one job. Thread-safe: each batch that computes takes a single-threaded engine
@@ -34,6 +35,7 @@ public final class BatchRunner implements AutoCloseable {
   private final Job job;
   private final QueryPlan plan;
   private final EngineSettings settings;
+  private final Function<EngineSettings, Engine> engineFactory;
   private final InputFetcher fetcher;
   private final BucketFetcher bucketFetcher;
   private final ScratchSpace scratchSpace;
@@ -51,20 +53,24 @@ public final class BatchRunner implements AutoCloseable {
    * Keeps local files below {@code scratchRoot}, and gives each engine the default memory limit.
    */
   public BatchRunner(Job job, Path scratchRoot) {
-    this(job, EngineSettings.of(scratchRoot, 1));
+    this(job, EngineSettings.of(scratchRoot, 1), Engine::new);
   }
 
   /**
    * Keeps local files below {@code scratchRoot}; an engine spills above {@code memoryLimitBytes}.
    */
   public BatchRunner(Job job, Path scratchRoot, long memoryLimitBytes) {
-    this(job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes));
+    this(
+        job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes), Engine::new);
   }
 
-  private BatchRunner(Job job, EngineSettings settings) {
+  /** Takes each new engine from the thread-safe {@code engineFactory}. */
+  public BatchRunner(
+      Job job, EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
     this.job = job;
     this.plan = QueryPlan.of(job);
     this.settings = settings;
+    this.engineFactory = engineFactory;
     this.fetcher =
         new InputFetcher(
             job.getTable().getEnvironment(), settings.scratchRoot(), job::getAttachment);
@@ -143,7 +149,7 @@ public final class BatchRunner implements AutoCloseable {
     if (idleEngine != null) {
       return idleEngine;
     }
-    Engine engine = plan.session().openEngine(settings);
+    Engine engine = plan.session().openEngine(settings, engineFactory);
     try {
       List<FetchedInput> fetchedInputs = fetchSmallInputs();
       for (int index = 0; index < fetchedInputs.size(); index++) {

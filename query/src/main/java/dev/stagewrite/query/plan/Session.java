@@ -6,6 +6,7 @@ import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.Sql;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.function.Function;
 
 /**
  * The settings that every execution of a job's SQL shares.
@@ -20,7 +21,13 @@ public record Session(String timeZone, long nowMillis) {
 
   /** Starts an engine in this time zone, in which macros hide the functions that read the clock. */
   public Engine openEngine(EngineSettings settings) {
-    Engine engine = new Engine(settings.withTimeZone(timeZone));
+    return openEngine(settings, Engine::new);
+  }
+
+  /** As {@link #openEngine(EngineSettings)}, with an unused engine from {@code engineFactory}. */
+  public Engine openEngine(
+      EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
+    Engine engine = engineFactory.apply(settings.withTimeZone(timeZone));
     try {
       defineClock(engine);
       return engine;
