@@ -1,5 +1,6 @@
 package dev.stagewrite.benchmarks.store;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.S3ObjectStore;
@@ -33,6 +34,7 @@ public final class StoreLoad {
   private final DoubleSupplier serverCpuSeconds;
   private final int threadCount;
   private final Duration duration;
+  private final LongAdder resentWriteCount = new LongAdder();
   private final List<S3ObjectStore> clients;
 
   /** The wall time of a load, and the CPU time of the servers and of this process. */
@@ -83,9 +85,10 @@ public final class StoreLoad {
     Rates rates = measureRates(generatePayload(sizeBytes), barrier);
     return String.format(
         Locale.ROOT,
-        "PUT/s=%.2f GET/s=%.2f",
+        "PUT/s=%.2f GET/s=%.2f resentWrites=%d",
         rates.writeCount() / rates.writes().wallSeconds(),
-        rates.readCount() / rates.reads().wallSeconds());
+        rates.readCount() / rates.reads().wallSeconds(),
+        resentWriteCount.sumThenReset());
   }
 
   private Rates measureRates(Payload payload, Runnable barrier)
@@ -181,10 +184,12 @@ public final class StoreLoad {
     return Duration.ofNanos(longestNanos.get());
   }
 
-  private static void writeObject(
+  private void writeObject(
       S3ObjectStore client, Location location, Payload payload, WriteCondition condition) {
     if (client.putObject(location, payload, condition).isEmpty()) {
-      throw new IllegalStateException("The write of " + location + " was refused");
+      // Keys are unique, so a resent request was refused because of its own first attempt.
+      verifyObject(client, location, payload);
+      resentWriteCount.increment();
     }
   }
 
