@@ -28,17 +28,26 @@ import picocli.CommandLine.Option;
       "",
       "Example:",
       "  micromamba create -y -p /tmp/peers -c conda-forge minio-server seaweedfs",
-      "  bin/benchmark store --stores stagewrite,minio,seaweedfs --peer-programs /tmp/peers/bin"
+      "  bin/benchmark store --stores stagewrite,minio,minio_cluster,seaweedfs --peer-programs /tmp/peers/bin"
     })
 public final class StoreBenchmark implements Callable<Integer> {
   private static final int PORTS_PER_STORE = 40;
   private static final long RECOVERY_MILLIS = 4000;
 
-  @Option(names = "--stores", split = ",", description = "Any of stagewrite, minio and seaweedfs.")
+  @Option(
+      names = "--stores",
+      split = ",",
+      description = "Any of stagewrite, minio, minio_cluster and seaweedfs.")
   private List<Kind> kinds = List.of(Kind.STAGEWRITE);
 
   @Option(names = "--peer-programs", description = "The directory of the programs minio and weed.")
   private Path peerPrograms = Path.of("/usr/local/bin");
+
+  @Option(
+      names = "--minio-host",
+      description =
+          "The local address of minio_cluster. In a container, MinIO requires one that is not a loopback address.")
+  private String minioHost = "127.0.0.1";
 
   @Option(names = "--server-cpus", description = "The cores of all server processes.")
   private String serverCpus = "0-7";
@@ -48,7 +57,7 @@ public final class StoreBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--base-port",
-      description = "The first of 120 free ports. SeaweedFS also uses ports that are 10000 higher.")
+      description = "The first of 160 free ports. SeaweedFS also uses ports that are 10000 higher.")
   private int basePort = 7100;
 
   @Option(names = "--threads", description = "The concurrent small requests.")
@@ -86,7 +95,10 @@ public final class StoreBenchmark implements Callable<Integer> {
     Path directory = Files.createTempDirectory("stagewrite-store-benchmark");
     List<StoreCluster> clusters =
         kinds.stream()
-            .map(kind -> new StoreCluster(kind, basePort + PORTS_PER_STORE * kinds.indexOf(kind)))
+            .map(
+                kind ->
+                    new StoreCluster(
+                        kind, basePort + PORTS_PER_STORE * kinds.indexOf(kind), minioHost))
             .toList();
     // A hook, so that an interrupted benchmark leaves no processes or data either.
     Runtime.getRuntime()
@@ -115,7 +127,7 @@ public final class StoreBenchmark implements Callable<Integer> {
       for (Map.Entry<Kind, StoreLoad> load : loads.entrySet()) {
         String label =
             String.format(
-                Locale.ROOT, "%-7s %-10s", run < 1 ? "warm-up" : "run " + run, load.getKey());
+                Locale.ROOT, "%-7s %-13s", run < 1 ? "warm-up" : "run " + run, load.getKey());
         System.out.println(label + " 1 KB: " + load.getValue().measureSmallObjects());
         System.out.println(label + " 36 MB: " + load.getValue().measureLargeObjects());
       }

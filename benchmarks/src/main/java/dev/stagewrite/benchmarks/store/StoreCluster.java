@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The bundled store, MinIO or SeaweedFS as processes on loopback, with the bucket {@code
@@ -31,14 +32,15 @@ public final class StoreCluster implements AutoCloseable {
   private final List<String> endpoints = new ArrayList<>();
   private final Kind kind;
   private final int basePort;
+  private final String host;
 
-  /**
-   * A store and its node count. In a container MinIO refuses several nodes on loopback, so it is
-   * one process with four erasure-coded drives.
-   */
+  /** A store and its node count. */
   public enum Kind {
     STAGEWRITE(3),
+    /** One process with four erasure-coded drives, which sends nothing between nodes. */
     MINIO(1),
+    /** Four processes with one erasure-coded drive each. */
+    MINIO_CLUSTER(4),
     SEAWEEDFS(3);
 
     private final int nodeCount;
@@ -49,9 +51,10 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   /** The nodes use the ports from {@code basePort} to {@code basePort + 39}. */
-  public StoreCluster(Kind kind, int basePort) {
+  public StoreCluster(Kind kind, int basePort, String minioHost) {
     this.kind = kind;
     this.basePort = basePort;
+    host = kind == Kind.MINIO_CLUSTER ? minioHost : "127.0.0.1";
   }
 
   /** Starts the nodes on {@code cpus}, and returns once each accepts writes. */
@@ -85,7 +88,7 @@ public final class StoreCluster implements AutoCloseable {
                   "HOME",
                   directory.toString()));
       processes.add(builder.start());
-      endpoints.add("http://127.0.0.1:" + getPort(node, 0));
+      endpoints.add(formatEndpoint(node));
     }
     for (String endpoint : endpoints) {
       try (S3ObjectStore client = createClient(endpoint)) {
@@ -125,6 +128,17 @@ public final class StoreCluster implements AutoCloseable {
               "--address",
               "127.0.0.1:" + getPort(node, 0),
               directory + "/drive-{1...4}");
+      case MINIO_CLUSTER ->
+          Stream.concat(
+                  Stream.of(
+                      peerPrograms.resolve("minio").toString(),
+                      "server",
+                      "--address",
+                      host + ":" + getPort(node, 0)),
+                  IntStream.range(0, kind.nodeCount)
+                      .mapToObj(
+                          peer -> formatEndpoint(peer) + directory.resolveSibling("node-" + peer)))
+              .toList();
       case SEAWEEDFS ->
           List.of(
               peerPrograms.resolve("weed").toString(),
@@ -148,6 +162,10 @@ public final class StoreCluster implements AutoCloseable {
               "-filer.port=" + getPort(node, 6),
               "-filer.port.grpc=" + getPort(node, 7));
     };
+  }
+
+  private String formatEndpoint(int node) {
+    return "http://" + host + ":" + getPort(node, 0);
   }
 
   private int getPort(int node, int offset) {
