@@ -129,6 +129,7 @@ public final class StoreBenchmark implements Callable<Integer> {
             String.format(
                 Locale.ROOT, "%-7s %-13s", run < 1 ? "warm-up" : "run " + run, load.getKey());
         System.out.println(label + " 1 KB: " + load.getValue().measureSmallObjects());
+        clusters.get(kinds.indexOf(load.getKey())).waitUntilIdle();
         System.out.println(label + " 36 MB: " + load.getValue().measureLargeObjects());
       }
     }

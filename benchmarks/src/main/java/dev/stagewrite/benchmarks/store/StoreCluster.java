@@ -1,6 +1,7 @@
 package dev.stagewrite.benchmarks.store;
 
 import dev.stagewrite.cli.Main;
+import dev.stagewrite.cli.local.JvmOptions;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -28,6 +29,8 @@ public final class StoreCluster implements AutoCloseable {
   private static final Map<String, String> CREDENTIALS =
       Map.of("AWS_ACCESS_KEY_ID", "test-access-key", "AWS_SECRET_ACCESS_KEY", "test-secret-key");
   private static final int PORTS_PER_NODE = 10;
+  private static final int IDLE_TIMEOUT_SECONDS = 15;
+  private static final double IDLE_CORE_LIMIT = 0.5;
   private final List<Process> processes = new ArrayList<>();
   private final List<String> endpoints = new ArrayList<>();
   private final Kind kind;
@@ -69,6 +72,7 @@ public final class StoreCluster implements AutoCloseable {
               .redirectErrorStream(true)
               .redirectOutput(directory.resolve("node-" + node + ".log").toFile());
       builder.environment().putAll(CREDENTIALS);
+      builder.environment().put("JDK_JAVA_OPTIONS", String.join(" ", JvmOptions.STORE));
       builder
           .environment()
           .putAll(
@@ -210,6 +214,19 @@ public final class StoreCluster implements AutoCloseable {
                 process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
             .sum()
         / 1000.0;
+  }
+
+  /**
+   * Waits, up to a timeout, for the background work that a load has left, such as JIT compilation.
+   */
+  public void waitUntilIdle() throws InterruptedException {
+    for (int second = 0; second < IDLE_TIMEOUT_SECONDS; second++) {
+      double startCpuSeconds = readCpuSeconds();
+      Thread.sleep(1000);
+      if (readCpuSeconds() - startCpuSeconds < IDLE_CORE_LIMIT) {
+        return;
+      }
+    }
   }
 
   /** Sends KILL, STOP or CONT to a node. */
