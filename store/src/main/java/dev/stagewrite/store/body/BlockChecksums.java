@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;

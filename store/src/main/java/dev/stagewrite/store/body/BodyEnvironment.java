@@ -17,5 +17,4 @@ public record BodyEnvironment(
     DataDirectory directory,
     PeerClient client,
     WorkerExecutor readExecutor,
-    WorkerExecutor writeExecutor,
-    ChunkPool chunkPool) {}
+    WorkerExecutor writeExecutor) {}

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.BodyListener;

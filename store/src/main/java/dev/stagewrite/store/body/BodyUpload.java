@@ -1,6 +1,9 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.ByteBuffers;
+import dev.stagewrite.store.chunk.ChunkPool;
+import dev.stagewrite.store.chunk.ChunkWriter;
 import dev.stagewrite.store.peer.Failures;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -46,7 +49,6 @@ public final class BodyUpload {
   private final List<Target> targets = new ArrayList<>();
   private final int majority;
   private final BlockChecksums checksums = new BlockChecksums();
-  private final ChunkPool chunkPool;
   private final ChunkWriter chunks;
   private final Promise<Void> result = Promise.promise();
   private final List<StoreException> failures = new ArrayList<>();
@@ -58,8 +60,7 @@ public final class BodyUpload {
 
   BodyUpload(BodyEnvironment environment, Map<Integer, BodySink> sinks, SlowNodes slowNodes) {
     vertx = environment.vertx();
-    chunkPool = environment.chunkPool();
-    chunks = new ChunkWriter(chunkPool, this::sendChunk);
+    chunks = new ChunkWriter(this::sendChunk);
     this.slowNodes = slowNodes;
     sinks.forEach((nodeIndex, sink) -> targets.add(new Target(nodeIndex, sink)));
     majority = targets.size() / 2 + 1;
@@ -72,7 +73,7 @@ public final class BodyUpload {
       return result.future();
     }
     checksums.addData(ByteBuffers.viewBytes(data));
-    chunks.writeBytes(ByteBuffers.viewBytes(data));
+    chunks.writeData(data);
     return capacity == null
         ? (result.future().failed() ? result.future() : Future.succeededFuture())
         : capacity.future();
@@ -124,7 +125,7 @@ public final class BodyUpload {
   }
 
   private boolean hasCapacity(Target target) {
-    return target.outstandingCount < chunkPool.getWindowChunkCount();
+    return target.outstandingCount < ChunkPool.getWindowChunkCount();
   }
 
   private void updateState() {

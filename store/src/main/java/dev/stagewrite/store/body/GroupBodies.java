@@ -2,6 +2,9 @@ package dev.stagewrite.store.body;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.store.chunk.ChunkPool;
+import dev.stagewrite.store.chunk.ChunkReceiver;
+import dev.stagewrite.store.chunk.ChunkWriter;
 import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.HedgedCaller;
@@ -72,28 +75,20 @@ public final class GroupBodies {
     AtomicInteger outstandingCount = new AtomicInteger();
     ChunkWriter chunks =
         new ChunkWriter(
-            environment.chunkPool(),
             chunk -> {
-              if (outstandingCount.incrementAndGet()
-                  >= environment.chunkPool().getWindowChunkCount()) {
-                request.pause();
+              if (outstandingCount.incrementAndGet() >= ChunkPool.getWindowChunkCount()) {
+                ChunkReceiver.pauseRequest(request);
               }
               return sink.writeChunk(chunk)
                   .onFailure(result::tryFail)
                   .onComplete(
                       unused -> {
-                        if (outstandingCount.decrementAndGet()
-                            < environment.chunkPool().getWindowChunkCount()) {
-                          request.resume();
+                        if (outstandingCount.decrementAndGet() < ChunkPool.getWindowChunkCount()) {
+                          ChunkReceiver.resumeRequest(request);
                         }
                       });
             });
-    request.handler(
-        data -> {
-          if (!result.future().isComplete()) {
-            chunks.writeBytes(ByteBuffers.viewBytes(data));
-          }
-        });
+    ChunkReceiver.enableChunks(request.handler(chunks::writeData));
     request
         .end()
         .compose(
@@ -103,7 +98,13 @@ public final class GroupBodies {
             })
         .onSuccess(result::tryComplete)
         .onFailure(result::tryFail);
-    return result.future().onFailure(failure -> sink.abortFile());
+    return result
+        .future()
+        .onFailure(
+            failure -> {
+              sink.abortFile();
+              ChunkReceiver.discardBody(request);
+            });
   }
 
   /**

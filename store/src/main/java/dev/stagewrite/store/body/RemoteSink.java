@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.state.BodyId;

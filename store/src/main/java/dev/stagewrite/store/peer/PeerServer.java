@@ -3,6 +3,7 @@ package dev.stagewrite.store.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.ChunkReceiver;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -73,7 +74,7 @@ public final class PeerServer {
     int number = port.getNumber(topology, topology.nodeIndex());
     return vertx
         .createHttpServer(options)
-        .connectionHandler(PeerServer::configureConnection)
+        .connectionHandler(PeerServer::configureServerConnection)
         .requestHandler(this::serveRequest)
         .listen(number, host)
         .recover(
@@ -90,8 +91,14 @@ public final class PeerServer {
         .mapEmpty();
   }
 
-  /** Prepares a connection for large bodies. */
-  public static void configureConnection(HttpConnection connection) {
+  /** Prepares a server's connection for large request bodies. */
+  public static void configureServerConnection(HttpConnection connection) {
+    configureConnection(connection);
+    ChunkReceiver.addTo(connection);
+  }
+
+  /** Prepares a connection for large messages. */
+  static void configureConnection(HttpConnection connection) {
     // Netty reads at most 64 KiB per system call by default.
     ((ConnectionBase) connection)
         .channel()

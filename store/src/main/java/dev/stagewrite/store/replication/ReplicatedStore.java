@@ -3,7 +3,6 @@ package dev.stagewrite.store.replication;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
-import dev.stagewrite.store.body.ChunkPool;
 import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
@@ -118,8 +117,7 @@ public final class ReplicatedStore implements KeyValueStore {
             directory,
             new PeerClient(vertx, topology, security, PeerPort.DATA),
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
-            vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT),
-            new ChunkPool());
+            vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT));
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()

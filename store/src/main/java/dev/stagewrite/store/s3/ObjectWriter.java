@@ -52,7 +52,7 @@ final class ObjectWriter {
       Map<String, String> headers,
       Condition condition) {
     ValueWriter writer = store.startWrite(storeKey, body.getSizeBytes());
-    return body.streamTo(writer::appendData)
+    return body.writeTo(writer)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))
         .onFailure(unused -> writer.discardValue())

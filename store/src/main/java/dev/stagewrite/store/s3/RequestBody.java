@@ -1,6 +1,9 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.ChunkPool;
+import dev.stagewrite.store.chunk.ChunkReceiver;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -103,9 +106,16 @@ final class RequestBody {
   }
 
   /**
-   * Passes the decoded bytes to {@code dataSink}. They are verified only when the result succeeds.
+   * Passes the decoded bytes to {@code writer}. They are verified only when the result succeeds.
    */
-  Future<Verified> streamTo(Function<Buffer, Future<Void>> dataSink) {
+  Future<Verified> writeTo(ValueWriter writer) {
+    if (decoder == null && sizeBytes >= ChunkPool.SMALL_CHUNK_BYTES) {
+      ChunkReceiver.enableChunks(request.getHttp());
+    }
+    return streamTo(writer::appendData);
+  }
+
+  private Future<Verified> streamTo(Function<Buffer, Future<Void>> dataSink) {
     sink = dataSink;
     HttpServerRequest http = request.getHttp();
     if (http.response().closed()) {
@@ -154,10 +164,6 @@ final class RequestBody {
     }
     checksums.values().forEach(checksum -> checksum.addData(data));
     pendingBytes += length;
-    if (pendingBytes > PENDING_LIMIT_BYTES && !isPaused) {
-      isPaused = true;
-      request.getHttp().pause();
-    }
     sink.apply(data)
         .onComplete(
             outcome -> {
@@ -168,9 +174,13 @@ final class RequestBody {
                   && pendingBytes <= PENDING_LIMIT_BYTES / 2
                   && !result.future().isComplete()) {
                 isPaused = false;
-                request.getHttp().resume();
+                ChunkReceiver.resumeRequest(request.getHttp());
               }
             });
+    if (pendingBytes > PENDING_LIMIT_BYTES && !isPaused && !result.future().isComplete()) {
+      isPaused = true;
+      ChunkReceiver.pauseRequest(request.getHttp());
+    }
   }
 
   private Verified verifyBody() {

@@ -2,6 +2,7 @@ package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.ChunkReceiver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -75,11 +76,8 @@ final class S3Handler implements Handler<HttpServerRequest> {
               System.nanoTime() - startNanos,
               http.bytesRead(),
               result.succeeded() ? result.result() : 0);
-          if (!http.isEnded()) {
-            // Discards the rest of the body, so that a client that is still sending reads the
-            // response.
-            http.handler(null).resume();
-          }
+          // A client that is still sending reads the response only after it has sent the body.
+          ChunkReceiver.discardBody(http);
         });
   }
 

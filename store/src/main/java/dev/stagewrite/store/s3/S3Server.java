@@ -39,7 +39,7 @@ public final class S3Server {
                   .createHttpServer(createHttpOptions(options))
                   .exceptionHandler(
                       unused -> registry.counter("stagewrite.s3.connection.failures").increment())
-                  .connectionHandler(PeerServer::configureConnection)
+                  .connectionHandler(PeerServer::configureServerConnection)
                   .requestHandler(
                       request ->
                           (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))

@@ -1,4 +1,4 @@
-package dev.stagewrite.store.body;
+package dev.stagewrite.store.chunk;
 
 import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
@@ -6,14 +6,14 @@ import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 
 /** Converts between Vert.x and NIO buffers without the copy that the public API of Vert.x makes. */
-final class ByteBuffers {
+public final class ByteBuffers {
   private ByteBuffers() {}
 
-  static ByteBuffer viewBytes(Buffer data) {
+  public static ByteBuffer viewBytes(Buffer data) {
     return ((BufferInternal) data).getByteBuf().nioBuffer();
   }
 
-  static Buffer wrapBytes(ByteBuffer data) {
+  public static Buffer wrapBytes(ByteBuffer data) {
     return BufferInternal.buffer(Unpooled.wrappedBuffer(data));
   }
 }

@@ -1,0 +1,185 @@
+package dev.stagewrite.store.chunk;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the large request bodies of one connection into chunks before Vert.x sees them. Vert.x
+ * would copy the result of each socket read into a new heap array (journal/store-cpu.md). Confined
+ * to the connection's event loop.
+ */
+public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
+  private static final AttributeKey<ChunkReceiver> KEY =
+      AttributeKey.valueOf(ChunkReceiver.class.getName());
+
+  private @Nullable ByteBuffer chunk;
+
+  /** The view of {@link #chunk} into which the socket is being read. */
+  private @Nullable ByteBuf readBuffer;
+
+  private long bodyOffset;
+
+  /** The length of the current body, or 0 if its head states none. */
+  private long contentLength;
+
+  private boolean isEnabled;
+
+  private ChunkReceiver() {}
+
+  /** Adds a receiver to a new server connection. */
+  public static void addTo(HttpConnection connection) {
+    Channel channel = getChannel(connection);
+    ChunkReceiver receiver = new ChunkReceiver();
+    channel.attr(KEY).set(receiver);
+    channel
+        .pipeline()
+        .addAfter(channel.pipeline().context(HttpRequestDecoder.class).name(), null, receiver);
+    if (!connection.isSsl()) {
+      channel.config().setRecvByteBufAllocator(receiver.new ReadAllocator());
+    }
+  }
+
+  /** Reads the socket straight into the chunk while all of its next bytes are part of a body. */
+  @SuppressWarnings("deprecation") // The supertype returns the deprecated Handle.
+  private final class ReadAllocator extends AdaptiveRecvByteBufAllocator {
+    ReadAllocator() {
+      super(1024, 4096, ChunkPool.SMALL_CHUNK_BYTES);
+    }
+
+    @Override
+    public Handle newHandle() {
+      return new DelegatingHandle(super.newHandle()) {
+        @Override
+        public ByteBuf allocate(ByteBufAllocator allocator) {
+          if (!isEnabled || bodyOffset >= contentLength) {
+            return super.allocate(allocator);
+          }
+          ByteBuffer target = getChunk();
+          int length = (int) Math.min(target.remaining(), contentLength - bodyOffset);
+          readBuffer = Unpooled.wrappedBuffer(target.slice(target.position(), length)).clear();
+          return readBuffer;
+        }
+      };
+    }
+  }
+
+  /**
+   * Delivers the rest of the body of {@code request} in chunks, which the caller passes to a {@link
+   * ChunkWriter}.
+   */
+  public static void enableChunks(HttpServerRequest request) {
+    getChannel(request.connection()).attr(KEY).get().isEnabled = true;
+  }
+
+  /** Resumes {@code request} and drops the rest of its body. */
+  public static void discardBody(HttpServerRequest request) {
+    if (!request.isEnded()) {
+      getChannel(request.connection()).attr(KEY).get().isEnabled = false;
+      resumeRequest(request.handler(null));
+    }
+  }
+
+  /** Also stops reading the socket, because Vert.x would queue 16 more chunks. */
+  public static void pauseRequest(HttpServerRequest request) {
+    getChannel(request.connection()).config().setAutoRead(false);
+    request.pause();
+  }
+
+  /** Reverts {@link #pauseRequest}. */
+  public static void resumeRequest(HttpServerRequest request) {
+    getChannel(request.connection()).config().setAutoRead(true);
+    request.resume();
+  }
+
+  private static Channel getChannel(HttpConnection connection) {
+    return ((ConnectionBase) connection).channel();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest head) {
+      isEnabled = false;
+      bodyOffset = 0;
+      contentLength =
+          head.decoderResult().isSuccess() && !HttpUtil.isTransferEncodingChunked(head)
+              ? HttpUtil.getContentLength(head, 0L)
+              : 0;
+    }
+    if (!(message instanceof HttpContent content)) {
+      context.fireChannelRead(message);
+    } else if (isEnabled && content.decoderResult().isSuccess()) {
+      try {
+        collectBytes(context, content.content());
+      } finally {
+        content.release();
+      }
+      if (content instanceof LastHttpContent) {
+        isEnabled = false;
+        flushChunk(context);
+        context.fireChannelRead(LastHttpContent.EMPTY_LAST_CONTENT);
+      }
+    } else {
+      bodyOffset += content.content().readableBytes();
+      flushChunk(context);
+      context.fireChannelRead(message);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only the same buffer has the same memory.
+  private void collectBytes(ChannelHandlerContext context, ByteBuf source) {
+    while (source.isReadable()) {
+      ByteBuffer target = getChunk();
+      int length = Math.min(target.remaining(), source.readableBytes());
+      if (readBuffer != null && source.unwrap() == readBuffer) {
+        source.skipBytes(length);
+      } else {
+        source.readBytes(target.slice(target.position(), length));
+      }
+      target.position(target.position() + length);
+      bodyOffset += length;
+      if (!target.hasRemaining()) {
+        flushChunk(context);
+      }
+    }
+  }
+
+  private ByteBuffer getChunk() {
+    if (chunk == null) {
+      chunk = ChunkPool.takeChunk(contentLength - bodyOffset);
+      // It ends at an aligned offset of the body, even if the body began as heap buffers.
+      chunk.limit(chunk.capacity() - (int) (bodyOffset % ChunkPool.ALIGNMENT_BYTES));
+    }
+    return chunk;
+  }
+
+  private void flushChunk(ChannelHandlerContext context) {
+    ByteBuffer full = chunk;
+    if (full == null) {
+      return;
+    }
+    chunk = null;
+    readBuffer = null;
+    if (full.position() == 0) {
+      ChunkPool.releaseChunk(full);
+    } else {
+      context.fireChannelRead(new DefaultHttpContent(new ReceivedChunk(full)));
+    }
+  }
+}
