@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a body that is being written. Methods block. Closing it deletes the file unless it was
@@ -23,6 +24,7 @@ final class PartialFile implements AutoCloseable {
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
+  private @Nullable FileChannel directChannel;
   private long writtenBytes;
   private long syncedBytes;
 
@@ -45,9 +47,16 @@ final class PartialFile implements AutoCloseable {
       throw new IOException(
           "received more than " + fileSizeBytes + " bytes of body " + body.toName());
     }
+    if (files.shouldBypassPageCache(body)) {
+      if (directChannel == null) {
+        directChannel = DirectIo.openFile(path);
+      }
+      writtenBytes += DirectIo.writeAlignedPrefix(directChannel, source, writtenBytes);
+    }
     int end = source.limit();
     while (source.position() < end) {
-      writtenBytes += channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)));
+      writtenBytes +=
+          channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)), writtenBytes);
     }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
@@ -72,6 +81,9 @@ final class PartialFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     channel.close();
+    if (directChannel != null) {
+      directChannel.close();
+    }
     files.deletePartialFile(path);
   }
 }
