@@ -118,12 +118,17 @@ final class S3Transport implements AutoCloseable {
     }
     // Multipart uploads and their parts are not stored under the key of the object.
     boolean hasPlacement = !call.key.isEmpty() && call.parameters.isEmpty();
+    // Any replica transfers a body equally well. Other requests batch best at the leader.
+    boolean mayTransferBody = call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES;
     int keyHash = PlacementHint.computeKeyHash(call.location);
     List<Candidate> candidates = new ArrayList<>(endpoints.size());
     for (S3Endpoint endpoint : endpoints) {
       Role role = hasPlacement ? endpoint.getPlacement().getRole(keyHash) : Role.REPLICA;
       candidates.add(
-          new Candidate(role, endpoint.getLatencyNanos(), endpoint.activeRequestCount.get()));
+          new Candidate(
+              role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
+              endpoint.getLatencyNanos(),
+              endpoint.activeRequestCount.get()));
     }
     return endpoints.get(
         selector.selectEndpoint(

@@ -26,31 +26,18 @@ public final class BodyFiles {
   // Small enough to stay in the CPU cache between the read and the checksum.
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(4 * BlockChecksums.BLOCK_BYTES));
-  private static final long DIRECT_IO_MINIMUM_BYTES = 2 << 20;
-
-  private final boolean usesDirectIo;
   private final Path directory;
   private final Path partialDirectory;
   private final AtomicLong partialFileCount = new AtomicLong();
   private final Map<Path, BodyId> partialFiles = new ConcurrentHashMap<>();
   private final Set<BodyId> unreadableBodies = ConcurrentHashMap.newKeySet();
 
-  /**
-   * Opens the files of a group and deletes those that a crash left unfinished.
-   *
-   * @param isPreferredLeader whether reads normally go to this node, whose new files therefore stay
-   *     in the page cache
-   */
-  public BodyFiles(Path groupDirectory, boolean isPreferredLeader) throws IOException {
+  /** Opens the files of a group and deletes those that a crash left unfinished. */
+  public BodyFiles(Path groupDirectory) throws IOException {
     directory = DurableFiles.createDirectory(groupDirectory.resolve("bodies"));
     partialDirectory = groupDirectory.resolve("partial-bodies");
     DurableFiles.deleteTree(partialDirectory);
     Files.createDirectories(partialDirectory);
-    usesDirectIo = !isPreferredLeader && DirectIo.isSupported(partialDirectory);
-  }
-
-  boolean shouldBypassPageCache(BodyId body) {
-    return usesDirectIo && body.sizeBytes() >= DIRECT_IO_MINIMUM_BYTES;
   }
 
   /** Registers a new file name for a copy in progress. Does not block. */

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a body that is being written. Methods block. Closing it deletes the file unless it was
@@ -24,7 +23,6 @@ final class PartialFile implements AutoCloseable {
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
-  private @Nullable FileChannel directChannel;
   private long writtenBytes;
   private long syncedBytes;
 
@@ -47,16 +45,9 @@ final class PartialFile implements AutoCloseable {
       throw new IOException(
           "received more than " + fileSizeBytes + " bytes of body " + body.toName());
     }
-    if (files.shouldBypassPageCache(body)) {
-      if (directChannel == null) {
-        directChannel = DirectIo.openFile(path);
-      }
-      writtenBytes += DirectIo.writeAlignedPrefix(directChannel, source, writtenBytes);
-    }
     int end = source.limit();
     while (source.position() < end) {
-      writtenBytes +=
-          channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)), writtenBytes);
+      writtenBytes += channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)));
     }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
@@ -81,9 +72,6 @@ final class PartialFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     channel.close();
-    if (directChannel != null) {
-      directChannel.close();
-    }
     files.deletePartialFile(path);
   }
 }

@@ -50,11 +50,7 @@ final class LocalGroup implements AutoCloseable {
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.client = client;
-    BodyFiles files =
-        new BodyFiles(
-            environment.directory().getGroupDirectory(groupIndex),
-            environment.topology().getMembers(groupIndex).get(0)
-                == environment.topology().nodeIndex());
+    BodyFiles files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
     bodies = new GroupBodies(environment, groupIndex, files);
     maintenance =
         new BodyMaintenance(environment, context, replicaEnvironment.settings(), files, bodies);
