@@ -54,7 +54,13 @@ old disk, had their disk filled to the last byte, and had their clocks moved by 
 | 8c766e3, each store's disk filled in turn | 495 | 1,362 | 5,599 | 1,379 | No violation | All recovered |
 
 Every job ended as committed or aborted. In the last run, commits paused for 15 to 25 s once: while a partition separated one store, one
-coordinator and one worker from the other nodes. The cause of that pause was not examined.
+coordinator and one worker from the other nodes. The cause of that pause was not examined then.
+
+It was later repeated in network namespaces on one overloaded machine, with partitions of 25 s that dropped packets both ways, one way or
+on one link. Commits usually paused for 5 to 10 s if the active coordinator was cut off. Once they paused for about 20 s. The store had
+started its election after about 1.4 s, but the standby took the lease only after 9 s, and the next job arrived 9 s after that. The client
+starts each round of retries with the unreachable coordinator and a longer timeout, which fits the second delay. That run, of 12fa2c7, had
+five partitions, 174 jobs and no violation.
 
 ## Found
 

@@ -26,6 +26,38 @@ the inlining limits were not measured apart. `-XX:TieredStopAtLevel=1` starts fa
 The cost is per log entry, not per request: a settled store did 6,230 PUT/s with 64 clients and 13,552
 with 256, and one client alone waits 5 ms for a write.
 
+## Small writes
+
+With 32 clients a log entry held few PUTs, and the profile was flat, with about 40% in the JIT compiler. So the changes remove work
+for each entry. Servers had 8 cores and the client 4, while the machine's other cores were overloaded.
+
+Each change by itself, with 32 clients in the fifth 3 s period of a fresh store and the JVM options above (one run each):
+
+| Build | PUT/s | CPU us per PUT | PUT/s of one client |
+|---|---|---|---|
+| The client sends a write to the leader | 2,783 | 1,916 | 147 |
+| The slower follower gets entries in larger requests (c690eee) | 3,886 | 1,345 | 148 |
+| No executor between the event loop and Ratis; a Bloom filter on the write buffer (609fc2a) | 3,746 | 1,425 | 206 |
+
+The last row's change in throughput is within the noise. All of it together, the routing and the JVM options included, in three
+alternating runs:
+
+| Load | b5cd36b with default JVM options | 12fa2c7 |
+|---|---|---|
+| 32 clients, first 3 s, PUT/s | 393; 411; 498 | 563; 654; 649 |
+| 32 clients, after 30 s, PUT/s | 1,247; 1,631; 1,596 | 3,179; 2,516; 4,078 |
+| The same, CPU us per PUT | 5,011; 3,952; 3,892 | 1,550; 1,871; 1,226 |
+| The same, GET/s | 11,240; 16,787; 19,027 | 14,426; 13,492; 17,725 |
+| 192 clients, PUT/s | 8,008; 7,368; 7,733 | 14,026; 14,450; 13,568 |
+| One client, PUT/s | 119; 155; 214 | 183; 149; 226 |
+| One client, GET/s | 564; 670; 1,399 | 604; 467; 651 |
+
+One client's write did not get measurably faster, and its reads may have got slower. An `fdatasync` takes 0.34 ms here, so most of a
+write's 4 to 7 ms is code that is not yet compiled, and hand-offs between the threads of Ratis.
+
+Tried without a gain in PUT/s: lower thresholds for C2 (3,579, 4,107 and 3,956 against 3,255, 3,939 and 4,091 in the third period),
+three event loops instead of eight, and C1 alone, which is twice as fast in the first 3 s and slower from the third period.
+
 ## Large uploads
 
 The target of 3.6 CPU s/GB was missed. 32 uploads of 36 MB by 8 clients on a fresh store with
