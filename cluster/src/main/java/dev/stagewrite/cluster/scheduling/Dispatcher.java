@@ -69,6 +69,7 @@ final class Dispatcher {
     if (jobs.isEmpty()) {
       return;
     }
+    jobs.forEach(JobSchedule::adjustWindow);
     assignInRounds(WorkerSession::hasIdleSlot, nowNanos);
     assignInRounds(WorkerSession::hasPrefetchCapacity, nowNanos);
     List<WorkerSession> idleWorkers =

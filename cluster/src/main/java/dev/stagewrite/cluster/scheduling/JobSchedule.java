@@ -32,6 +32,8 @@ public final class JobSchedule {
    */
   public static final int COLLECTION_LIMIT = 512;
 
+  private static final int MINIMUM_WINDOW_SIZE = 3 * COLLECTION_LIMIT;
+  private static final int WINDOW_GROWTH_PER_TICK = 32;
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int SCANNED_BATCHES_PER_TICK = 512;
   private static final int REPORTED_STRAGGLER_LIMIT = 20;
@@ -59,6 +61,10 @@ public final class JobSchedule {
   private final Deque<Integer> retryQueue = new ArrayDeque<>();
   private final Deque<Work> injectedQueue = new ArrayDeque<>();
   private int remainingZombieCount;
+
+  /** The congestion window: no new batch starts while this many are running. */
+  private long windowSize = Integer.MAX_VALUE;
+
   private int cursor;
   private int lookupLimit;
   private boolean isExchangeStaged;
@@ -108,7 +114,10 @@ public final class JobSchedule {
       return work;
     }
     for (int index = missingIndexes.nextSetBit(cursor);
-        index >= 0 && isRunnable(index) && inputs.prepareInput(index);
+        index >= 0
+            && deliveriesByIndex.size() < windowSize
+            && isRunnable(index)
+            && inputs.prepareInput(index);
         index = missingIndexes.nextSetBit(cursor)) {
       cursor = index + 1;
       if (needsAttempt(index)) {
@@ -154,6 +163,17 @@ public final class JobSchedule {
     int stageLimit =
         isRunnable(intermediateBatchCount) ? missingIndexes.length() : intermediateBatchCount;
     return Math.max(0, stageLimit - cursor);
+  }
+
+  /**
+   * Counts a tick. After a pause for the committer, dispatch resumes gradually: all slots at once
+   * would take the store from the committer again.
+   */
+  void adjustWindow() {
+    windowSize =
+        isCommitterBehind()
+            ? Math.max(MINIMUM_WINDOW_SIZE, deliveriesByIndex.size())
+            : windowSize + WINDOW_GROWTH_PER_TICK;
   }
 
   boolean isCommitterBehind() {

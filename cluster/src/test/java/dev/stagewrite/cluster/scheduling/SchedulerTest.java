@@ -235,6 +235,22 @@ class SchedulerTest {
   }
 
   @Test
+  void resumesDispatchGraduallyAfterTheCommitterWasBehind() {
+    isCommitterStalled = true;
+    FakeWorker worker = new FakeWorker(2000);
+    JobSchedule job = addJob(20_000);
+    while (!worker.held.isEmpty()) {
+      worker.stageOldest(1000);
+    }
+    advanceClock(20);
+    collectedIndexes.forEach(index -> scheduler.finishCollection(job, index, null));
+    advanceClock(20);
+    assertThat(worker.held.size()).isBetween(1000, 2000);
+    advanceClock(2000);
+    assertThat(worker.held.size()).isEqualTo(4000);
+  }
+
+  @Test
   void doesNotCompareReducersWithMapBatches() {
     FakeWorker worker = new FakeWorker(4);
     JobSchedule job = addJob("job", 2, 1, InjectedFaults.NONE);
