@@ -74,8 +74,28 @@ five partitions, 174 jobs and no violation.
    of the hang was obtained. The state machine now reports a failure without throwing, and closes its database so that a state with a
    skipped entry serves no read or snapshot. The last run had 11 such database failures and no hang.
 
+## A wider load
+
+The first load had no rollback, TLS, multipart upload or filter that the scan evaluates, and at most 20 batches in a job. It now has
+four queries, and a dry run confirms that they use row groups, key ranges and the exchange. The long form adds jobs of 1,103 batches.
+
+- A rollback creates no version, so the checker needs its position among the commits. One client rolls back, and at most once between
+  two commits. The response's `previousVersion` is then that position. Reading `stagewrite.rolled-back-versions` was rejected, because
+  the product would then confirm itself.
+- Each job's first input file is uploaded just before it, under a new prefix, and deleted after it. That checks the store's listings
+  during faults, and that a repeated job id needs no input.
+- That check's first form failed once with "has no files", 165 ms after the upload. The test was wrong: it injects 200 ms of staleness
+  into each node, and a node that has just restarted advertises none. The load now waits for the injected staleness itself.
+
+## Upgrade from b5cd36b
+
+The release wrote 25 tables into a three-node store: five queries (row-local, key ranges and three exchanges, one with nested columns),
+each committed, fully staged, short of one batch, with six batches staged, and running on the cluster. All nodes were then killed.
+1cb5b2a opened the directories and finished every job. Read by pyiceberg, each table had one version and the rows of one DuckDB run.
+
+7cdbccb also replaced the release one node at a time under the load above: 120 jobs and 790 reads, with no violation.
+
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
-- An active coordinator that reaches the store but no worker keeps its lease, so jobs wait until the partition ends.
-- The load has no rollback, no Spark job, no TLS and no multipart upload, and its jobs have at most about 20 batches.
+- The load has no Spark job.

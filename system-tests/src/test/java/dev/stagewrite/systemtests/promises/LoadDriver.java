@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,7 @@ public final class LoadDriver implements AutoCloseable {
     try (LoadDriver driver =
         new LoadDriver(
             System.getenv(), Path.of(arguments[0]), Long.parseLong(arguments[2]), true)) {
+      System.out.println("historyOrigin=" + Instant.now().minusNanos(driver.history.getNanos()));
       for (int second = 0; second < Integer.parseInt(arguments[1]); second += 5) {
         System.out.printf("second=%d commitCount=%d%n", second, driver.getCommitCount());
         Sleeper.SYSTEM.sleep(Duration.ofSeconds(5));
