@@ -12,7 +12,6 @@ final class ValueDictionary {
 
   ValueDictionary(boolean isBinary) {
     values = new ValueBuffer(isBinary);
-    values.reserveWords(1);
   }
 
   /** Returns the distinct values; an id is an index into them. */
@@ -39,74 +38,66 @@ final class ValueDictionary {
    * {@code maximumCount} distinct values.
    */
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
-    for (int start = 0; start < source.getCount(); start += Long.SIZE) {
-      int end = Math.min(source.getCount(), start + Long.SIZE);
-      long misses =
-          source.isBinary()
-              ? probeStrings(source.getWords(), start, end, ids)
-              : probeNumbers(source.getWords(), start, end, ids);
-      for (; misses != 0; misses &= misses - 1) {
-        int index = start + Long.numberOfTrailingZeros(misses);
-        ids[index] = findId(source, index);
-        if (ids[index] < 0) {
-          if (values.getCount() >= maximumCount) {
-            return false;
-          }
-          ids[index] = values.getCount();
-          addValue(source, index);
-        }
-      }
-    }
+    for (int index = 0; index < source.getCount(); index++) {
+      index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
+if (index == source.getCount()) { break; }
+ids[index] = findId(source, index);
+if (ids[index] < 0) {
+ if (values.getCount() >= maximumCount) { return false; }
+ ids[index] = values.getCount();
+ addValue(source, index);
+}}
     return true;
   }
 
-  /**
-   * Looks for up to 64 values in their first slot only, without a branch. Returns a mask of those
-   * whose id it did not find.
-   */
-  private long probeNumbers(long[] words, int start, int end, long[] ids) {
+  /** Writes ids from {@code start}, and returns the index of the first value that is not in its first slot. */
+  private int findNumbers(ValueBuffer source, int start, long[] ids) {
+    long[] words = source.getWords();
     long[] known = values.getWords();
     int[] table = slots;
-    long misses = 0;
-    for (int index = start; index < end; index++) {
+    int mask = table.length - 1;
+    int count = source.getCount();
+    for (int index = start; index < count; index++) {
       long word = words[index];
-      int id = table[hashNumber(word) & (table.length - 1)] - 1;
-      long difference = (known[id ^ (id >> 31)] ^ word) | (id >> 31);
-      misses |= (difference | -difference) >>> 63 << index;
+int id = table[hashNumber(word) & mask] - 1;
+if (id < 0 || known[id] != word) { return index; }
       ids[index] = id;
     }
-    return misses;
+    return count;
   }
 
-  /** As {@link #probeNumbers}. It never finds a string that is not inline. */
-  private long probeStrings(long[] words, int start, int end, long[] ids) {
+  private int findStrings(ValueBuffer source, int start, long[] ids) {
+    long[] words = source.getWords();
     long[] known = values.getWords();
     int[] table = slots;
-    long misses = 0;
-    for (int index = start; index < end; index++) {
+    int mask = table.length - 1;
+    int count = source.getCount();
+    for (int index = start; index < count; index++) {
       long first = words[2 * index];
       long second = words[2 * index + 1];
-      int id = table[hashString(first, second) & (table.length - 1)] - 1;
-      int missMask = (id | (ValueBuffer.MAXIMUM_INLINE_BYTES - (int) first)) >> 31;
-      int knownIndex = 2 * (id & ~missMask);
-      long difference = (known[knownIndex + 1] ^ second) | (known[knownIndex] ^ first) | missMask;
-      misses |= (difference | -difference) >>> 63 << index;
+      boolean isInline = (int) first <= ValueBuffer.MAXIMUM_INLINE_BYTES;
+int id = table[hashString(first, second) & mask] - 1;
+if (!isInline || id < 0 || known[2 * id] != first || known[2 * id + 1] != second) { return index; }
       ids[index] = id;
     }
-    return misses;
+    return count;
   }
 
   /** Returns the id of a value, or -1. */
-  private int findId(ValueBuffer source, int index) {
-    int mask = slots.length - 1;
-    int slot = hashValue(source, index) & mask;
-    while (slots[slot] != 0 && !source.isEqual(index, values, slots[slot] - 1)) {
-      slot = (slot + 1) & mask;
-    }
-    return slots[slot] - 1;
-  }
+private int findId(ValueBuffer source, int index) {
+ int mask = slots.length - 1;
+ int slot = hashValue(source, index) & mask;
+ while (slots[slot] != 0 && !isEqual(source, index, slots[slot] - 1)) { slot = (slot + 1) & mask; }
+ return slots[slot] - 1;
+}
 
-  private void addValue(ValueBuffer source, int index) {
+private boolean isEqual(ValueBuffer source, int index, int id) {
+ long[] words = source.getWords(); long[] known = values.getWords();
+ if (!source.isBinary()) { return words[index] == known[id]; }
+ return words[2 * index] == known[2 * id] && (source.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES ? words[2 * index + 1] == known[2 * id + 1] : source.isExternalEqual(index, values, id));
+}
+
+private void addValue(ValueBuffer source, int index) {
     values.addValue(source, index);
     int count = values.getCount();
     // A collision is a mispredicted branch, so a small table is kept sparse.
@@ -130,16 +121,13 @@ final class ValueDictionary {
   }
 
   private static int hashValue(ValueBuffer buffer, int index) {
-    long[] words = buffer.getWords();
-    if (!buffer.isBinary()) {
-      return hashNumber(words[index]);
-    }
-    boolean isInline = buffer.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES;
-    return hashString(
-        words[2 * index], isInline ? words[2 * index + 1] : buffer.hashExternal(index));
-  }
+ long[] words = buffer.getWords();
+ if (!buffer.isBinary()) { return hashNumber(words[index]); }
+ boolean isInline = buffer.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES;
+ return hashString(words[2 * index], isInline ? words[2 * index + 1] : buffer.hashExternal(index));
+}
 
-  private static int hashNumber(long word) {
+private static int hashNumber(long word) {
     return (int) (((word ^ word >>> 32) * MULTIPLIER) >>> 40);
   }
 
