@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An engine that runs one batch of a job after another. Batches that the scan function reads share
- * the split input's view and the prepared query, for as long as their files are alike.
+ * the split input's view and the prepared query, while their files have the same columns. DuckDB still optimizes the query for each batch.
  */
 final class BatchEngine implements AutoCloseable {
   private final Engine engine;
@@ -51,7 +51,7 @@ final class BatchEngine implements AutoCloseable {
         () -> {
           if (scanView == null
               || !scanView.sql().equals(viewSql)
-              || !ScanFunction.canSharePlan(scanView.file(), file)) {
+              || !scanView.file().hasSameColumns(file)) {
             replaceView(viewSql);
             scanView = new ScanView(viewSql, file);
           }

@@ -133,7 +133,7 @@ final class Encodings {
     long[] deltas = new long[BLOCK_LENGTH];
     for (int start = 1; start < count; start += BLOCK_LENGTH) {
       int length = Math.min(BLOCK_LENGTH, count - start);
-      long minimum = computeDeltas(values, start, length, isInt32 ? 32 : 0, deltas);
+      long minimum = computeDeltas(values, start, length, isInt32, deltas);
       Arrays.fill(deltas, length, BLOCK_LENGTH, minimum);
       sink.writeZigZagVarint(minimum);
       int widthsOffset = sink.getSize();
@@ -150,10 +150,13 @@ final class Encodings {
 
   /** Returns the smallest of the differences. */
   private static long computeDeltas(
-      long[] values, int start, int length, int unusedBits, long[] deltas) {
+      long[] values, int start, int length, boolean isInt32, long[] deltas) {
     long minimum = Long.MAX_VALUE;
-    for (int index = 0; index < length; index++) {
-      long delta = (values[start + index] - values[start + index - 1]) << unusedBits >> unusedBits;
+long previous = values[start - 1];
+for (int index = 0; index < length; index++) {
+ long value = values[start + index];
+ long delta = isInt32 ? (int) (value - previous) : value - previous;
+ previous = value;
       deltas[index] = delta;
       minimum = Math.min(minimum, delta);
     }

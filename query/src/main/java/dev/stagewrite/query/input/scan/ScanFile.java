@@ -157,7 +157,10 @@ public final class ScanFile {
     return columns.stream().anyMatch(column -> !new ColumnFilter(column, filters).isEmpty());
   }
 
-  Path getPath() {
+  /** Returns whether a view that was created for this file can also read {@code other}. */
+public boolean hasSameColumns(ScanFile other) { return columns.equals(other.columns); }
+
+Path getPath() {
     return path;
   }
 

@@ -44,16 +44,6 @@ public final class ScanFunction implements AutoCloseable {
   }
 
   /**
-   * Returns whether a query that was planned for one file suits another: they have the same
-   * columns, and row counts within a factor of two.
-   */
-  public static boolean canSharePlan(ScanFile left, ScanFile right) {
-    return left.getColumns().equals(right.getColumns())
-        && left.getRowCount() <= 2 * right.getRowCount()
-        && right.getRowCount() <= 2 * left.getRowCount();
-  }
-
-  /**
    * Runs {@code statements}, in which the function returns the rows of {@code scannedFile} in their
    * order, without some or all of those that fail one of {@code rowFilters}.
    */
