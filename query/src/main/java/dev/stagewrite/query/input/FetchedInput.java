@@ -65,7 +65,7 @@ public final class FetchedInput implements AutoCloseable {
    * Returns the input for the scan function, if it is one local file that the function supports.
    *
    * @param addedFilters conditions that the query applies beside those of the input
-   * @param needsFilter whether to return nothing if the function can apply no filter
+   * @param needsFilter whether to return nothing unless a filter makes the function faster than DuckDB's reader
    */
   public Optional<FunctionScan> findFunctionScan(
       List<RowFilter> addedFilters, boolean needsFilter) {
@@ -79,7 +79,7 @@ public final class FetchedInput implements AutoCloseable {
     String selectSql =
         addPlaceholders("SELECT " + scan.selectList() + " FROM " + ScanFunction.CALL_SQL);
     return ScanFile.indexPages(scan.paths().get(0), entry.getKey(), scan.rowGroups())
-        .filter(file -> !needsFilter || file.canApplyAny(filters))
+        .filter(file -> !needsFilter || file.isFasterWithFilters(filters))
         .map(file -> new FunctionScan(selectSql, file, filters));
   }
 

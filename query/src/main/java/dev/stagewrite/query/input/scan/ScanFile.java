@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import org.apache.parquet.format.CompressionCodec;
+import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.PageHeaderReader;
 import java.io.IOException;
@@ -24,7 +26,10 @@ public final class ScanFile {
   /** Limits the size of a page, and the heap that the buffers of one scan take. */
   private static final long MAXIMUM_BUFFER_BYTES = 32 << 20;
 
-  private final Path path;
+  /** A string is in the page buffer, in the {@link StringHeap} and in the array that DuckDB copies. */
+private static final int STRING_COPY_COUNT = 3;
+
+private final Path path;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private BitSet skippedRows = new BitSet();
@@ -149,12 +154,18 @@ public final class ScanFile {
             : dictionary.getUncompressed_page_size()
                 + Integer.toUnsignedLong(dictionary.getDictionary_page_header().getNum_values())
                     * Math.max(8, column.getVectorBytes());
-    return sizeBytes / blockCount + lengthBytes + dictionaryBytes;
+    return (sizeBytes / blockCount + dictionaryBytes) * (column.isString() ? STRING_COPY_COUNT : 1) + lengthBytes;
   }
 
-  /** Returns whether a scan of this file evaluates one of {@code filters}. */
-  public boolean canApplyAny(List<RowFilter> filters) {
-    return columns.stream().anyMatch(column -> !new ColumnFilter(column, filters).isEmpty());
+/**
+ * Returns whether the scan is expected to beat DuckDB's reader on a large file. It must apply a
+ * filter. Its Snappy library is the slower one, which only an IN filter makes up for, because
+ * DuckDB's reader applies those to no single row.
+ */
+public boolean isFasterWithFilters(List<RowFilter> filters) {
+ boolean hasSnappy = pagesByColumn.stream().flatMap(List::stream).anyMatch(page -> page.codec() == CompressionCodec.SNAPPY);
+ List<RowFilter> decisiveFilters = filters.stream().filter(filter -> !hasSnappy || filter.operator() == Operator.IN).toList();
+ return columns.stream().anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
   }
 
   /** Returns whether a view that was created for this file can also read {@code other}. */
