@@ -12,6 +12,12 @@ public final class JvmOptions {
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
 
+  /**
+   * The parallel collector needs no safepoint polls in counted loops and no concurrent marking
+   * (journal/parquet-scan.md).
+   */
+  public static final List<String> WORKER = List.of("-XX:+UseParallelGC");
+
   /** A client that submits a job and waits has no use for the optimizing compiler. */
   public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");
 

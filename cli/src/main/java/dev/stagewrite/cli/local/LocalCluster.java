@@ -149,11 +149,24 @@ public final class LocalCluster implements AutoCloseable {
             .collect(Collectors.joining()));
   }
 
+  /** In a smaller heap, a worker's collector copies each output file several times. */
+  private static long chooseHeapMegabytes(Node node) {
+    List<String> arguments = node.arguments();
+    return switch (node.role()) {
+      case "coordinator" -> 512;
+      case "worker" ->
+          Math.max(1024, 384 * Long.parseLong(arguments.get(arguments.indexOf("--slots") + 1)));
+      default -> 1024;
+    };
+  }
+
   private Node launchNode(Node node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
-    jvmOptions.add(node.role().equals("coordinator") ? "-Xmx512m" : "-Xmx1g");
+    jvmOptions.add("-Xmx" + chooseHeapMegabytes(node) + "m");
     if (node.role().equals("store")) {
       jvmOptions.addAll(JvmOptions.STORE);
+    } else if (node.role().equals("worker")) {
+      jvmOptions.addAll(JvmOptions.WORKER);
     }
     ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
     return node.withPid(

@@ -175,7 +175,8 @@ public final class Batch implements AutoCloseable {
 
   /**
    * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
-   * so small that sharing a prepared query matters. A job of one batch would end before the JIT compiles it.
+   * so small that sharing a prepared query matters. A job of one batch would end before the JIT
+   * compiles it.
    */
   private Optional<FetchedInput.FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
     List<RowFilter> keyFilters = new ArrayList<>();

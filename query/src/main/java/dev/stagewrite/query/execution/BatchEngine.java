@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An engine that runs one batch of a job after another. Batches that the scan function reads share
- * the split input's view and the prepared query, while their files have the same columns. DuckDB still optimizes the query for each batch.
+ * the split input's view and the prepared query, while their files have the same columns. DuckDB
+ * still optimizes the query for each batch.
  */
 final class BatchEngine implements AutoCloseable {
   private final Engine engine;

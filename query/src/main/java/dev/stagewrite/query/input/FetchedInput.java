@@ -65,7 +65,8 @@ public final class FetchedInput implements AutoCloseable {
    * Returns the input for the scan function, if it is one local file that the function supports.
    *
    * @param addedFilters conditions that the query applies beside those of the input
-   * @param needsFilter whether to return nothing unless a filter makes the function faster than DuckDB's reader
+   * @param needsFilter whether to return nothing unless a filter makes the function faster than
+   *     DuckDB's reader
    */
   public Optional<FunctionScan> findFunctionScan(
       List<RowFilter> addedFilters, boolean needsFilter) {

@@ -152,11 +152,11 @@ final class Encodings {
   private static long computeDeltas(
       long[] values, int start, int length, boolean isInt32, long[] deltas) {
     long minimum = Long.MAX_VALUE;
-long previous = values[start - 1];
-for (int index = 0; index < length; index++) {
- long value = values[start + index];
- long delta = isInt32 ? (int) (value - previous) : value - previous;
- previous = value;
+    long previous = values[start - 1];
+    for (int index = 0; index < length; index++) {
+      long value = values[start + index];
+      long delta = isInt32 ? (int) (value - previous) : value - previous;
+      previous = value;
       deltas[index] = delta;
       minimum = Math.min(minimum, delta);
     }

@@ -190,10 +190,12 @@ final class ValueBuffer {
                 : ByteSink.getLong(external.getBytes(), (int) second + 4));
   }
 
-/** Compares two strings of one length that are not inline. */
-boolean isExternalEqual(int index, ValueBuffer other, int otherIndex) {
+  /** Compares two strings of one length that are not inline. */
+  boolean isExternalEqual(int index, ValueBuffer other, int otherIndex) {
     return getLength(index) <= 16
-        ? ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1]) == ByteSink.getLong(other.external.getBytes(), (int) other.words[2 * otherIndex + 1])
+        ? ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1])
+                == ByteSink.getLong(
+                    other.external.getBytes(), (int) other.words[2 * otherIndex + 1])
             && getLast8Bytes(index) == other.getLast8Bytes(otherIndex)
         : compareExternal(index, other, otherIndex) == 0;
   }
@@ -216,7 +218,8 @@ boolean isExternalEqual(int index, ValueBuffer other, int otherIndex) {
     byte[] bytes = external.getBytes();
     int start = (int) words[2 * index + 1];
     int last = start + getLength(index) - 8;
-    long hash = ByteSink.getLong(bytes, start); for (int offset = start + 8; offset < last; offset += 8) {
+    long hash = ByteSink.getLong(bytes, start);
+    for (int offset = start + 8; offset < last; offset += 8) {
       hash = Long.rotateLeft((hash ^ ByteSink.getLong(bytes, offset)) * 0x9e3779b97f4a7c15L, 29);
     }
     return hash ^ Long.reverseBytes(ByteSink.getLong(bytes, last));

@@ -40,17 +40,25 @@ final class ValueDictionary {
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
     for (int index = 0; index < source.getCount(); index++) {
       index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
-if (index == source.getCount()) { break; }
-ids[index] = findId(source, index);
-if (ids[index] < 0) {
- if (values.getCount() >= maximumCount) { return false; }
- ids[index] = values.getCount();
- addValue(source, index);
-}}
+      if (index == source.getCount()) {
+        break;
+      }
+      ids[index] = findId(source, index);
+      if (ids[index] < 0) {
+        if (values.getCount() >= maximumCount) {
+          return false;
+        }
+        ids[index] = values.getCount();
+        addValue(source, index);
+      }
+    }
     return true;
   }
 
-  /** Writes ids from {@code start}, and returns the index of the first value that is not in its first slot. */
+  /**
+   * Writes ids from {@code start}, and returns the index of the first value that is not in its
+   * first slot.
+   */
   private int findNumbers(ValueBuffer source, int start, long[] ids) {
     long[] words = source.getWords();
     long[] known = values.getWords();
@@ -59,8 +67,10 @@ if (ids[index] < 0) {
     int count = source.getCount();
     for (int index = start; index < count; index++) {
       long word = words[index];
-int id = table[hashNumber(word) & mask] - 1;
-if (id < 0 || known[id] != word) { return index; }
+      int id = table[hashNumber(word) & mask] - 1;
+      if (id < 0 || known[id] != word) {
+        return index;
+      }
       ids[index] = id;
     }
     return count;
@@ -76,28 +86,38 @@ if (id < 0 || known[id] != word) { return index; }
       long first = words[2 * index];
       long second = words[2 * index + 1];
       boolean isInline = (int) first <= ValueBuffer.MAXIMUM_INLINE_BYTES;
-int id = table[hashString(first, second) & mask] - 1;
-if (!isInline || id < 0 || known[2 * id] != first || known[2 * id + 1] != second) { return index; }
+      int id = table[hashString(first, second) & mask] - 1;
+      if (!isInline || id < 0 || known[2 * id] != first || known[2 * id + 1] != second) {
+        return index;
+      }
       ids[index] = id;
     }
     return count;
   }
 
   /** Returns the id of a value, or -1. */
-private int findId(ValueBuffer source, int index) {
- int mask = slots.length - 1;
- int slot = hashValue(source, index) & mask;
- while (slots[slot] != 0 && !isEqual(source, index, slots[slot] - 1)) { slot = (slot + 1) & mask; }
- return slots[slot] - 1;
-}
+  private int findId(ValueBuffer source, int index) {
+    int mask = slots.length - 1;
+    int slot = hashValue(source, index) & mask;
+    while (slots[slot] != 0 && !isEqual(source, index, slots[slot] - 1)) {
+      slot = (slot + 1) & mask;
+    }
+    return slots[slot] - 1;
+  }
 
-private boolean isEqual(ValueBuffer source, int index, int id) {
- long[] words = source.getWords(); long[] known = values.getWords();
- if (!source.isBinary()) { return words[index] == known[id]; }
- return words[2 * index] == known[2 * id] && (source.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES ? words[2 * index + 1] == known[2 * id + 1] : source.isExternalEqual(index, values, id));
-}
+  private boolean isEqual(ValueBuffer source, int index, int id) {
+    long[] words = source.getWords();
+    long[] known = values.getWords();
+    if (!source.isBinary()) {
+      return words[index] == known[id];
+    }
+    return words[2 * index] == known[2 * id]
+        && (source.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES
+            ? words[2 * index + 1] == known[2 * id + 1]
+            : source.isExternalEqual(index, values, id));
+  }
 
-private void addValue(ValueBuffer source, int index) {
+  private void addValue(ValueBuffer source, int index) {
     values.addValue(source, index);
     int count = values.getCount();
     // A collision is a mispredicted branch, so a small table is kept sparse.
@@ -121,13 +141,16 @@ private void addValue(ValueBuffer source, int index) {
   }
 
   private static int hashValue(ValueBuffer buffer, int index) {
- long[] words = buffer.getWords();
- if (!buffer.isBinary()) { return hashNumber(words[index]); }
- boolean isInline = buffer.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES;
- return hashString(words[2 * index], isInline ? words[2 * index + 1] : buffer.hashExternal(index));
-}
+    long[] words = buffer.getWords();
+    if (!buffer.isBinary()) {
+      return hashNumber(words[index]);
+    }
+    boolean isInline = buffer.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES;
+    return hashString(
+        words[2 * index], isInline ? words[2 * index + 1] : buffer.hashExternal(index));
+  }
 
-private static int hashNumber(long word) {
+  private static int hashNumber(long word) {
     return (int) (((word ^ word >>> 32) * MULTIPLIER) >>> 40);
   }
 

@@ -166,8 +166,9 @@ class ScanPropertyTest extends InputTestBase {
     fixture.writeParquet("list.parquet", "SELECT [1] AS items");
     fixture.writeParquet("uuid.parquet", "SELECT uuid() AS id");
     fixture.writeParquet("gzip.parquet", "SELECT 1 AS id", "COMPRESSION gzip");
-    fixture.writeParquet("long.parquet", "SELECT repeat('x', 6000) || range AS note FROM range(2000)");
-for (String name : List.of("long.parquet", "list.parquet", "uuid.parquet", "gzip.parquet")) {
+    fixture.writeParquet(
+        "long.parquet", "SELECT repeat('x', 6000) || range AS note FROM range(2000)");
+    for (String name : List.of("long.parquet", "list.parquet", "uuid.parquet", "gzip.parquet")) {
       assertThat(scanDigest(name, List.of(), "true")).as(name).isEmpty();
     }
   }

@@ -1,18 +1,18 @@
 package dev.stagewrite.query.plan;
 
-import dev.stagewrite.core.storage.WriteCondition;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.query.execution.BatchRunner;
-import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.execution.BatchRunner;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,22 +20,27 @@ import org.junit.jupiter.api.io.TempDir;
 /** One engine runs batches that may or may not share a prepared query. */
 class PlanReuseTest {
   @Test
-void namesTheObjectOfACorruptPageAndRunsTheNextBatch(@TempDir Path directory) throws SQLException {
- try (QueryFixture fixture = new QueryFixture(directory)) {
-  fixture.addInput("events", "SELECT range AS id FROM range(4000)", 2);
-  Location damaged = Location.parse("s3://warehouse/test/inputs/events/001.parquet");
-  byte[] content = fixture.getStore().readObject(damaged);
-  Arrays.fill(content, 100, 200, (byte) -1);
-  fixture.getStore().putObject(damaged, Payload.of(content), WriteCondition.NONE);
-  try (BatchRunner runner = new BatchRunner(fixture.openJob(fixture.createRequest("FROM events")), directory)) {
-   assertThat(runner.runBatch(0, () -> {})).isPresent();
-   assertThatThrownBy(() -> runner.runBatch(1, () -> {})).hasMessageContainingAll("Cannot read " + damaged, "column 'id'").extracting(StagewriteException::getCodeOf).isEqualTo(ErrorCode.INVALID_INPUT);
-   assertThat(runner.runBatch(0, () -> {})).isPresent();
+  void namesTheObjectOfACorruptPageAndRunsTheNextBatch(@TempDir Path directory)
+      throws SQLException {
+    try (QueryFixture fixture = new QueryFixture(directory)) {
+      fixture.addInput("events", "SELECT range AS id FROM range(4000)", 2);
+      Location damaged = Location.parse("s3://warehouse/test/inputs/events/001.parquet");
+      byte[] content = fixture.getStore().readObject(damaged);
+      Arrays.fill(content, 100, 200, (byte) -1);
+      fixture.getStore().putObject(damaged, Payload.of(content), WriteCondition.NONE);
+      try (BatchRunner runner =
+          new BatchRunner(fixture.openJob(fixture.createRequest("FROM events")), directory)) {
+        assertThat(runner.runBatch(0, () -> {})).isPresent();
+        assertThatThrownBy(() -> runner.runBatch(1, () -> {}))
+            .hasMessageContainingAll("Cannot read " + damaged, "column 'id'")
+            .extracting(StagewriteException::getCodeOf)
+            .isEqualTo(ErrorCode.INVALID_INPUT);
+        assertThat(runner.runBatch(0, () -> {})).isPresent();
+      }
+    }
   }
- }
-}
 
-@Test
+  @Test
   void givesTheSameRowsWhenFilesDifferInSchemaAndSize(@TempDir Path directory) throws SQLException {
     try (QueryFixture fixture = new QueryFixture(directory)) {
       // DuckDB's reader scans the unsigned type, and the scan function the others.

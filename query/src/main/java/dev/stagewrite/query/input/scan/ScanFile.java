@@ -1,6 +1,5 @@
 package dev.stagewrite.query.input.scan;
 
-import org.apache.parquet.format.CompressionCodec;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.PageHeaderReader;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
@@ -26,10 +26,12 @@ public final class ScanFile {
   /** Limits the size of a page, and the heap that the buffers of one scan take. */
   private static final long MAXIMUM_BUFFER_BYTES = 32 << 20;
 
-  /** A string is in the page buffer, in the {@link StringHeap} and in the array that DuckDB copies. */
-private static final int STRING_COPY_COUNT = 3;
+  /**
+   * A string is in the page buffer, in the {@link StringHeap} and in the array that DuckDB copies.
+   */
+  private static final int STRING_COPY_COUNT = 3;
 
-private final Path path;
+  private final Path path;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private BitSet skippedRows = new BitSet();
@@ -154,24 +156,32 @@ private final Path path;
             : dictionary.getUncompressed_page_size()
                 + Integer.toUnsignedLong(dictionary.getDictionary_page_header().getNum_values())
                     * Math.max(8, column.getVectorBytes());
-    return (sizeBytes / blockCount + dictionaryBytes) * (column.isString() ? STRING_COPY_COUNT : 1) + lengthBytes;
+    return (sizeBytes / blockCount + dictionaryBytes) * (column.isString() ? STRING_COPY_COUNT : 1)
+        + lengthBytes;
   }
 
-/**
- * Returns whether the scan is expected to beat DuckDB's reader on a large file. It must apply a
- * filter. Its Snappy library is the slower one, which only an IN filter makes up for, because
- * DuckDB's reader applies those to no single row.
- */
-public boolean isFasterWithFilters(List<RowFilter> filters) {
- boolean hasSnappy = pagesByColumn.stream().flatMap(List::stream).anyMatch(page -> page.codec() == CompressionCodec.SNAPPY);
- List<RowFilter> decisiveFilters = filters.stream().filter(filter -> !hasSnappy || filter.operator() == Operator.IN).toList();
- return columns.stream().anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
+  /**
+   * Returns whether the scan is expected to beat DuckDB's reader on a large file. It must apply a
+   * filter. Its Snappy library is the slower one, which only an IN filter makes up for, because
+   * DuckDB's reader applies those to no single row.
+   */
+  public boolean isFasterWithFilters(List<RowFilter> filters) {
+    boolean hasSnappy =
+        pagesByColumn.stream()
+            .flatMap(List::stream)
+            .anyMatch(page -> page.codec() == CompressionCodec.SNAPPY);
+    List<RowFilter> decisiveFilters =
+        filters.stream().filter(filter -> !hasSnappy || filter.operator() == Operator.IN).toList();
+    return columns.stream()
+        .anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
   }
 
   /** Returns whether a view that was created for this file can also read {@code other}. */
-public boolean hasSameColumns(ScanFile other) { return columns.equals(other.columns); }
+  public boolean hasSameColumns(ScanFile other) {
+    return columns.equals(other.columns);
+  }
 
-Path getPath() {
+  Path getPath() {
     return path;
   }
 
