@@ -102,6 +102,7 @@ public final class CoordinatorClient implements JobService {
     while (true) {
       List<String> errors = new ArrayList<>();
       boolean hasTimedOut = false;
+      boolean hasStandbyAnswered = false;
       int firstIndex = activeIndex;
       for (int offset = 0; offset < access.endpoints().size(); offset++) {
         int index = (firstIndex + offset) % access.endpoints().size();
@@ -119,6 +120,7 @@ public final class CoordinatorClient implements JobService {
           if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) {
             throw decodeFailure(connection, response);
           }
+          hasStandbyAnswered = true;
           errors.add(endpoint + " is not active or cannot reach the store");
         } catch (IOException e) {
           if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
@@ -138,11 +140,15 @@ public final class CoordinatorClient implements JobService {
           > (hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT).toNanos()) {
         throw describeUnreachable(errors, mayHaveBeenSent ? key : null);
       }
-      // A slow network looks like a paused coordinator, so each round allows more time.
+      // A slow network looks like a paused coordinator, so each round allows more time. If a
+      // standby answered in time, the other has probably failed, and a long wait for it would
+      // outlast the takeover.
       timeout =
           hasTimedOut
               ? Collections.min(
-                  List.of(timeout.plus(timeout.dividedBy(2)), MAXIMUM_REQUEST_TIMEOUT))
+                  List.of(
+                      timeout.plus(timeout.dividedBy(hasStandbyAnswered ? 10 : 2)),
+                      MAXIMUM_REQUEST_TIMEOUT))
               : timeout;
       Sleeper.SYSTEM.sleep(RETRY_DELAY);
     }
