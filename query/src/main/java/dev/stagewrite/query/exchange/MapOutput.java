@@ -36,6 +36,13 @@ public final class MapOutput implements AutoCloseable {
       "FORMAT parquet, PARTITION_BY bucket, PARQUET_VERSION v2, COMPRESSION lz4, DICTIONARY_SIZE_LIMIT 512, ROW_GROUP_SIZE_BYTES '8MB', WRITE_BLOOM_FILTER false, RETURN_STATS";
   private static final Pattern SEGMENT_PATH_PATTERN =
       Pattern.compile("bucket=(\\d+)[/\\\\]data_(\\d+)\\.parquet$");
+
+  /**
+   * Beyond this many columns in all buckets, their page buffers would exceed a slot's share of the
+   * heap.
+   */
+  private static final int MAXIMUM_OPEN_COLUMN_COUNT = 512;
+
   private final SegmentSpool spool;
 
   private record SegmentFile(Path path, int bucket, int sequenceNumber, long rowCount) {}
@@ -67,7 +74,12 @@ public final class MapOutput implements AutoCloseable {
     try {
       String sql = renderQuery(exchange, input);
       if (BucketEncoder.canEncode(exchange.columns())) {
-        try (ResultStream rows = new ResultStream(engine, sql)) {
+        try (ResultStream rows =
+            new ResultStream(
+                engine,
+                exchange.bucketCount() * exchange.columns().size() > MAXIMUM_OPEN_COLUMN_COUNT
+                    ? renderSort(sql)
+                    : sql)) {
           BucketEncoder.encodeBuckets(
               rows,
               exchange.bucketCount(),
@@ -118,6 +130,13 @@ public final class MapOutput implements AutoCloseable {
             exchange.bucketCount(),
             Sql.quoteIdentifier(input.name()),
             renderCondition(input));
+  }
+
+  /** Returns a stable sort by bucket, which DuckDB can spill. */
+  private static String renderSort(String sql) {
+    return "SELECT * EXCLUDE (sort_key) FROM (SELECT *, (bucket::BIGINT << 48) + row_number() OVER () AS sort_key FROM ("
+        + sql
+        + ")) ORDER BY sort_key";
   }
 
   private static String renderCondition(PinnedInput input) {

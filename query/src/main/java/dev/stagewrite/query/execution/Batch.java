@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Batch implements AutoCloseable {
   private static final long MAXIMUM_WAITING_BYTES = 64_000_000;
 
+  /** The buffers of a tiny file take several times its size. */
+  private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
+
   /** Below this size, planning the query costs about as much as running it. */
   private static final long SMALL_INPUT_BYTES = 1_000_000;
 
@@ -181,10 +184,10 @@ public final class Batch implements AutoCloseable {
   private Optional<FetchedInput.FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
     List<RowFilter> keyFilters = new ArrayList<>();
     splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
+    boolean isLarge = sourceExchange != null || getInputSizeBytes() > SMALL_INPUT_BYTES;
     return fetchedFiles == null || runner.getJob().getPlan().batchCount() == 1
         ? Optional.empty()
-        : fetchedFiles.findFunctionScan(
-            keyFilters, getInputSizeBytes() > SMALL_INPUT_BYTES && plan.firstRankWindow() == null);
+        : fetchedFiles.findFunctionScan(keyFilters, isLarge && plan.firstRankWindow() == null);
   }
 
   private void skipOutrankedRows(FetchedInput.FunctionScan scan) {
@@ -245,8 +248,9 @@ public final class Batch implements AutoCloseable {
   private void addResultFile(EncodedFile file) {
     outputSizeBytes.addAndGet(file.payload().getSizeBytes());
     resultFiles.add(file);
-    if (resultFiles.stream().mapToLong(waiting -> waiting.payload().getSizeBytes()).sum()
-        > MAXIMUM_WAITING_BYTES) {
+    if (resultFiles.size() == MAXIMUM_WAITING_FILE_COUNT
+        || resultFiles.stream().mapToLong(waiting -> waiting.payload().getSizeBytes()).sum()
+            > MAXIMUM_WAITING_BYTES) {
       uploadResultFiles();
     }
   }

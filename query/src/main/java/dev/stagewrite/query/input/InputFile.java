@@ -57,7 +57,7 @@ public record InputFile(
         partitionValues,
         new Range(offset, length),
         rowGroupRange,
-        List.of(),
+        rowGroupOffsets.stream().filter(new Range(offset, length)::contains).toList(),
         attachmentName);
   }
 

@@ -70,34 +70,38 @@ public final class InputSplitter {
    * row.
    */
   private static List<InputFile> splitFile(InputFile file, long batchSizeBytes) {
-    long partCount = Math.round((double) file.sizeBytes() / batchSizeBytes);
-    if (partCount < 2 || file.byteRange() != null || file.rowGroupOffsets().size() == 1) {
+    long sizeBytes = file.getReadSizeBytes();
+    long partCount = Math.round((double) sizeBytes / batchSizeBytes);
+    if (partCount < 2 || file.rowGroupOffsets().size() == 1) {
       return List.of(file);
     }
-    List<Long> offsets = file.rowGroupOffsets();
+    // All offsets below are relative to the start of the file's byte range.
+    long baseOffset = file.byteRange() == null ? 0 : file.byteRange().start();
+    List<Long> offsets =
+        file.rowGroupOffsets().stream().map(offset -> offset - baseOffset).toList();
     if (offsets.isEmpty()) {
-      long stepBytes = Math.max(file.sizeBytes() / partCount, 1 << 20);
+      long stepBytes = Math.max(sizeBytes / partCount, 1 << 20);
       offsets =
-          LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + stepBytes)
+          LongStream.iterate(0, offset -> offset < sizeBytes, offset -> offset + stepBytes)
               .boxed()
               .toList();
     }
-    long partBytes = Math.max(1, file.sizeBytes() / partCount);
+    long partBytes = Math.max(1, sizeBytes / partCount);
     List<InputFile> parts = new ArrayList<>();
     long start = 0;
     long previousPartIndex = offsets.size() < 2 ? 0 : offsets.get(1) / 2 / partBytes;
     for (int index = 1; index < offsets.size(); index++) {
       long offset = offsets.get(index);
-      long end = index + 1 < offsets.size() ? offsets.get(index + 1) : file.sizeBytes();
+      long end = index + 1 < offsets.size() ? offsets.get(index + 1) : sizeBytes;
       // A row group joins the part that holds its middle, so a short last one is never alone.
       long partIndex = Math.min((offset + end) / 2 / partBytes, partCount - 1);
-      if (offset > start && offset < file.sizeBytes() && partIndex > previousPartIndex) {
-        parts.add(file.withByteRange(start, offset - start));
+      if (offset > start && offset < sizeBytes && partIndex > previousPartIndex) {
+        parts.add(file.withByteRange(baseOffset + start, offset - start));
         start = offset;
       }
       previousPartIndex = partIndex;
     }
-    parts.add(file.withByteRange(start, file.sizeBytes() - start));
+    parts.add(file.withByteRange(baseOffset + start, sizeBytes - start));
     return parts;
   }
 }

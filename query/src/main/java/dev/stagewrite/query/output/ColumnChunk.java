@@ -33,6 +33,7 @@ final class ColumnChunk {
 
   private final LeafColumn column;
   private final PageScratch scratch;
+  private final boolean isIntermediate;
   private final ColumnStatistics statistics;
   private final List<ByteBuffer> buffers = new ArrayList<>();
   private final Map<Encoding, Integer> pageCounts = new java.util.EnumMap<>(Encoding.class);
@@ -40,7 +41,8 @@ final class ColumnChunk {
   private long dictionarySizeBytes;
   private PageScratch.Effort effort = PageScratch.Effort.MATCHES;
 
-  ColumnChunk(LeafColumn column, PageScratch scratch) {
+  ColumnChunk(LeafColumn column, PageScratch scratch, boolean isIntermediate) {
+    this.isIntermediate = isIntermediate;
     this.column = column;
     this.scratch = scratch;
     this.statistics = new ColumnStatistics(column);
@@ -54,14 +56,22 @@ final class ColumnChunk {
     return buffers;
   }
 
+  void addBounds(ValueBuffer values) {
+    if (!isIntermediate) {
+      statistics.addBounds(values);
+    }
+  }
+
   /** Adds the scratch buffer's page. */
   void addDataPage(int pageSizeBytes, int entryCount, Encoding encoding) {
     // The first page of an encoding is no sample, so that a small file is compressed only once.
     int pageNumber = pageCounts.merge(encoding, 1, Integer::sum);
     byte[] frame =
-        pageNumber % PAGES_PER_SAMPLE == 2
-            ? samplePage(pageSizeBytes)
-            : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
+        isIntermediate && (!column.isBinary() || encoding == Encoding.RLE_DICTIONARY)
+            ? scratch.compressPage(PageScratch.Effort.COPY)
+            : pageNumber % PAGES_PER_SAMPLE == 2
+                ? samplePage(pageSizeBytes)
+                : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
     addPage(
         buffers.size(),
         new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length)
@@ -103,7 +113,7 @@ final class ColumnChunk {
                   .setDictionary_page_header(
                       new DictionaryPageHeader(values.getCount(), Encoding.PLAIN)),
               frame);
-      statistics.addBounds(values);
+      addBounds(values);
     }
   }
 

@@ -19,6 +19,7 @@ final class ColumnWriter {
 
   private final LeafColumn column;
   private final PageScratch scratch;
+  private final boolean isIntermediate;
   private ValueBuffer values;
   private ByteSink repetitionLevels = new ByteSink();
 
@@ -30,7 +31,8 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
-  ColumnWriter(LeafColumn column, PageScratch scratch) {
+  ColumnWriter(LeafColumn column, PageScratch scratch, boolean isIntermediate) {
+    this.isIntermediate = isIntermediate;
     this.column = column;
     this.scratch = scratch;
     values = new ValueBuffer(column.isBinary());
@@ -38,9 +40,10 @@ final class ColumnWriter {
   }
 
   private void startChunk() {
-    chunk = new ColumnChunk(column, scratch);
+    chunk = new ColumnChunk(column, scratch, isIntermediate);
     dictionary = new ValueDictionary(column.isBinary());
-    isDictionaryOpen = column.type().typeId() != Type.TypeID.BOOLEAN;
+    isDictionaryOpen =
+        isIntermediate ? column.isBinary() : column.type().typeId() != Type.TypeID.BOOLEAN;
   }
 
   /** Returns the size of the chunk so far, counting what is not yet encoded at its raw size. */
@@ -159,7 +162,7 @@ final class ColumnWriter {
   }
 
   private Encoding writeValues(ByteSink page) {
-    chunk.getStatistics().addBounds(values);
+    chunk.addBounds(values);
     int count = values.getCount();
     org.apache.parquet.format.Type type = column.getPhysicalType();
     if (count > 0

@@ -41,8 +41,19 @@ final class ParquetFileWriter {
   private long retainedBytes;
 
   ParquetFileWriter(ParquetSchema schema, PageScratch scratch) {
+    this(schema, scratch, false);
+  }
+
+  /**
+   * An intermediate file is read once and whole, so it has no bounds, and its numbers are only
+   * bit-packed.
+   */
+  ParquetFileWriter(ParquetSchema schema, PageScratch scratch, boolean isIntermediate) {
     this.schema = schema;
-    columns = schema.getLeaves().stream().map(leaf -> new ColumnWriter(leaf, scratch)).toList();
+    columns =
+        schema.getLeaves().stream()
+            .map(leaf -> new ColumnWriter(leaf, scratch, isIntermediate))
+            .toList();
     statistics = schema.getLeaves().stream().map(ColumnStatistics::new).toList();
   }
 

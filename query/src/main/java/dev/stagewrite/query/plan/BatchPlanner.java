@@ -65,12 +65,11 @@ final class BatchPlanner {
   Division divideInput(Analysis analysis, InputSource source) {
     List<String> keyColumns = analysis.keyColumns();
     List<BatchInput> batches =
-        analysis.queryClass() == QueryClass.GLOBAL
-            ? List.of(BatchInput.of(input.files()))
-            : toBatches(
-                isSizeAutomatic && analysis.queryClass() != QueryClass.KEY_LOCAL
-                    ? BatchSizer.splitWithSmallTail(input.files(), batchSizeBytes, slotCount)
-                    : InputSplitter.splitFiles(input.files(), batchSizeBytes));
+        switch (analysis.queryClass()) {
+          case GLOBAL -> List.of(BatchInput.of(input.files()));
+          case KEY_LOCAL -> toBatches(InputSplitter.splitFiles(input.files(), batchSizeBytes));
+          case ROW_LOCAL -> splitRowGroups();
+        };
     if (analysis.queryClass() != QueryClass.KEY_LOCAL || batches.size() == 1) {
       return new Division(
           batches.size() == 1 ? "one batch" : "batches of row groups", keyColumns, batches, null);
@@ -92,7 +91,14 @@ final class BatchPlanner {
                     .filter(Optional::isPresent)
                     .findFirst()
                     .flatMap(Function.identity()))
-        .orElseGet(() -> divideByHash(analysis, batches));
+        .orElseGet(() -> divideByHash(analysis, batches.size()));
+  }
+
+  private List<BatchInput> splitRowGroups() {
+    return toBatches(
+        isSizeAutomatic
+            ? BatchSizer.splitWithSmallTail(input.files(), batchSizeBytes, slotCount)
+            : InputSplitter.splitFiles(input.files(), batchSizeBytes));
   }
 
   private Optional<Division> divideByRange(String column, int batchCount, long maximumBytes) {
@@ -171,20 +177,19 @@ final class BatchPlanner {
         .max(Comparator.comparingInt(division -> division.batches().size()));
   }
 
-  private Division divideByHash(Analysis analysis, List<BatchInput> inputBatches) {
+  private Division divideByHash(Analysis analysis, int evenBatchCount) {
     if (input.sumSizeBytes() > Exchange.MAXIMUM_INPUT_BYTES) {
       throw StagewriteException.ofInvalidInput(
           "The query needs a hash exchange on %s, because input '%s' is neither partitioned nor ordered by that key. The input has %d bytes, and the limit of an exchange is %d. Partition or bucket the input by the key, or run the query in Spark and write with the Stagewrite Spark connector",
           analysis.keyColumns(), input.name(), input.sumSizeBytes(), Exchange.MAXIMUM_INPUT_BYTES);
     }
-    List<BatchInput> mapBatches =
-        combineBatches(inputBatches, Math.min(inputBatches.size(), Exchange.MAXIMUM_MAP_COUNT));
+    List<BatchInput> mapBatches = combineBatches(splitRowGroups(), Exchange.MAXIMUM_MAP_COUNT);
     long neededCount =
         Math.max(
             slotCount,
             input.sumSizeBytes() / Math.max(batchSizeBytes, BatchSizer.SMALL_BATCH_BYTES) + 1);
     int bucketCount =
-        (int) Math.min(Math.min(neededCount, mapBatches.size()), Exchange.MAXIMUM_BUCKET_COUNT);
+        (int) Math.min(Math.min(neededCount, evenBatchCount), Exchange.MAXIMUM_BUCKET_COUNT);
     Set<String> columnsRead = requireNonNull(analysis.columnsRead().get(input.name()));
     List<Column> columns =
         input.columns().stream().filter(column -> columnsRead.contains(column.name())).toList();
@@ -198,8 +203,9 @@ final class BatchPlanner {
             analysis.keyColumns(), columns, bucketCount, Exchange.readEngineVersion(engine)));
   }
 
-  /** Combines consecutive batches, so that {@code count} remain. */
-  private static List<BatchInput> combineBatches(List<BatchInput> batches, int count) {
+  /** Combines consecutive batches, so that at most {@code maximumCount} remain. */
+  private static List<BatchInput> combineBatches(List<BatchInput> batches, int maximumCount) {
+    int count = Math.min(batches.size(), maximumCount);
     long size = batches.size();
     return IntStream.range(0, count)
         .mapToObj(

@@ -36,22 +36,16 @@ final class BatchSizer {
   static List<List<InputFile>> splitWithSmallTail(
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
-    int tailStart = files.size();
-    long remainingBytes = batchSizeBytes * slotCount;
-    while (tailStart > 0 && remainingBytes > files.get(tailStart - 1).getReadSizeBytes() / 2) {
-      tailStart--;
-      remainingBytes -= files.get(tailStart).getReadSizeBytes();
-    }
+    int tailStart = evenBatches.size() - slotCount;
     if (batchSizeBytes < 2 * TAIL_BATCH_BYTES
-        || tailStart == 0
-        || tailStart == files.size()
+        || tailStart <= 0
         || evenBatches.size() > (long) MAXIMUM_SIMULATED_ROUND_COUNT * slotCount) {
       return evenBatches;
     }
-    List<List<InputFile>> batches =
-        new ArrayList<>(InputSplitter.splitFiles(files.subList(0, tailStart), batchSizeBytes));
+    List<List<InputFile>> batches = new ArrayList<>(evenBatches.subList(0, tailStart));
     batches.addAll(
-        InputSplitter.splitFiles(files.subList(tailStart, files.size()), TAIL_BATCH_BYTES));
+        InputSplitter.splitFiles(
+            evenBatches.stream().skip(tailStart).flatMap(List::stream).toList(), TAIL_BATCH_BYTES));
     return batches;
   }
 

@@ -88,4 +88,31 @@ class BatchSizerTest {
             100, new InputFile(Location.parse("s3://warehouse/input.parquet"), 10_000, null));
     assertThat(InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, 600))).hasSize(1);
   }
+
+  @Test
+  void lastRoundIsSmallEvenInsideOneLargeFile() {
+    long rowGroupBytes = 40_000_000;
+    List<Long> offsets =
+        LongStream.range(0, 128).mapToObj(index -> 4 + index * rowGroupBytes).toList();
+    InputFile file =
+        new InputFile(
+            Location.parse("s3://warehouse/large"),
+            128 * rowGroupBytes,
+            null,
+            Map.of(),
+            null,
+            null,
+            offsets,
+            null);
+    List<List<InputFile>> batches =
+        BatchSizer.splitWithSmallTail(List.of(file), 4 * rowGroupBytes, 8);
+    assertThat(batches).hasSize(24 + 32);
+    long nextOffset = 0;
+    for (InputFile part : batches.stream().flatMap(List::stream).toList()) {
+      assertThat(part.byteRange())
+          .isEqualTo(new InputFile.Range(nextOffset, part.getReadSizeBytes()));
+      nextOffset += part.getReadSizeBytes();
+    }
+    assertThat(nextOffset).isEqualTo(file.sizeBytes());
+  }
 }

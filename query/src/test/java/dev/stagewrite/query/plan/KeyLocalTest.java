@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,23 @@ class KeyLocalTest extends QueryTestBase {
               + " GROUP BY k";
       assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).exchange()).isNotNull();
     }
+  }
+
+  @Test
+  void exchangeThatSortsItsRowsByBucketKeepsTheirOrder() {
+    String columns =
+        IntStream.range(0, 170)
+            .mapToObj(index -> ", true AS flag" + index)
+            .collect(Collectors.joining());
+    fixture.addInput(
+        "e",
+        "SELECT v % 7 AS k, (hash(v) % 1000)::INTEGER AS v" + columns + " FROM range(7000) t(v)",
+        3);
+    String sql =
+        "SELECT k, string_agg(v::VARCHAR) AS texts, last(COLUMNS('flag')) FROM e GROUP BY k";
+    Exchange exchange =
+        requireNonNull(fixture.runAndCompare(fixture.createRequest(sql), 1).exchange());
+    assertThat(exchange.bucketCount() * exchange.columns().size()).isGreaterThan(512);
   }
 
   @Test
