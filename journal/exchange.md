@@ -49,3 +49,43 @@ forced by emptying `BatchPlanner.RANGE_KEY_TYPES`. The peers' figures are from a
 
 On input that is not ordered by the key, expect the exchange's row: level with Comet, and for the window
 only 1.35 times as fast as Spark. Ranges trust the files' statistics, as pruning does.
+
+## A cheaper exchange
+
+`container_totals` and `latest_container_events` group by a text key that the input is not ordered by, so they need the
+exchange. Thread CPU for each file of `container_totals`, eight batches at a time in a 1 GB heap, on an overloaded machine:
+
+| | Map, s | Reducer, s | Exchange, MB |
+|---|---|---|---|
+| DuckDB's partitioned `COPY` (16 buckets; the others have 32) | 2.10 | 0.96 | 57 |
+| The Java encoder, with one open file for each bucket; the Java scan in reducers | 1.39 to 1.52 | 0.94 to 1.10 | 40 |
+| DuckDB's reader in reducers | 1.45 | 0.77 | 40 |
+| No bounds, and no dictionary or zstd for numbers (chosen) | 1.33, 1.30 | 0.74, 0.78 | 46 |
+| Twice the buckets, for smaller hash tables (against the second row) | 1.66 | 0.97 | 41 |
+
+Nested and rare types still use `COPY`, because the Java encoder converts them to Iceberg's types. Segments are Parquet
+files either way, so the stored format is unchanged. Comet aggregates before its shuffle, and this exchange carries every
+row; a partial aggregate in the maps is the remaining large gain, and was not built.
+
+### Many buckets
+
+At its share of the heap the encoder finishes all files, so a bucket gets several segments. They adjoin, and one request
+reads them. With many buckets that fragments the exchange, so above 512 open columns DuckDB first sorts by bucket:
+
+| Buckets of 4 columns | Unsorted: segments of a map, CPU s of both stages | Sorted |
+|---|---|---|
+| 256 | 1,280, 4.2 | 262, 4.2 |
+| 1,024 | 6,144, 9.3 | 1,028, 4.8 |
+
+### Limits
+
+Requests grow with maps times buckets. A merging stage between the two would remove that, at the price of writing
+everything twice; it was not built. Instead consecutive batches are combined into at most 2,048 maps, and an input above
+2 TB is refused. That bounds the reads at 2.1 million, and the index, now in primitive arrays, at about 30 MB in a worker.
+These are calculated: the largest runs had 260 maps, and 16 full-size maps with 1,024 buckets.
+
+## Partitioned Iceberg inputs
+
+Tests over identity partitions of eight types, with NULL keys, a widened key and changed specs, found no wrong result. Bucket
+partitions were ignored, and now avoid the exchange. `truncate` and the time transforms do not: writers have disagreed on
+their values for overflowing integers and for times before 1970, which would divide a key between two batches.
