@@ -41,11 +41,32 @@ Peak live heap of the driver by `bin/benchmark spark-driver-memory --tasks 25000
 |---|---|---|
 | 107 MB | 126 MB | 298 MB |
 
-At 250,000 tasks Spark without a writer holds 444 MB. Extrapolated linearly, the connector adds at most 0.2 GB to that and Iceberg 1.9 GB.
+At 250,000 tasks, on 20 cores that other work overloaded, one run each:
 
-The first version of the benchmark ran tasks in the driver's JVM. There the connector committed 250,000 tasks with a peak of 1,945 MB, but
-25,000 tasks also reached 1,266 MB, and a histogram showed mostly byte arrays. With a separate executor they left the driver. What holds them
-on the executor's side is not known.
+| Writer | Table on | Peak live heap | Wall time |
+|---|---|---|---|
+| None | | 481 MB | 393 s |
+| Connector | tmpfs | 596 MB | 494 s |
+| Connector | ext4 | 597 MB | 600 s |
+
+The connector adds 115 MB, or 460 bytes a task. Iceberg's writer was not run at this size; extrapolated linearly, it adds 1.9 GB.
+
+### Why 250,000 tasks were slow
+
+The guess was something quadratic or a leak. It was a fixed cost for each file: 40,000 tasks took 260 s, and 54% of the tasks' CPU
+parsed Hadoop's default configuration, which Iceberg's appender does for every file. Its footer also went to the file without a buffer.
+The connector now uses Parquet's file writer directly. On ext4, 55% of a one-row task's time is then `fsync`.
+
+### The 1.9 GB on the tasks' side
+
+The first version of the benchmark ran tasks in the driver's JVM, and reported 1,945 MB. 12,000 tasks reproduced 1,285 MB. The
+collector's log showed two causes, and no growth with the task count:
+
+- Full collections left 400 to 600 MB of byte arrays, about 1 MB for each file since the previous collection. Parquet compresses each page
+  with a `ZstdOutputStream`, which has a finalizer and refers to the file's 1 MB buffer. That is inferred from the source and from
+  histograms, not from a heap dump. `PageCompressor` uses no such stream.
+- The rest was the sampler's error. While a thread is in a JNI critical section, `System.gc()` becomes a young collection, whose result
+  the sampler read as live. It now reads full collections only.
 
 ## Partitioned output
 
@@ -55,8 +76,8 @@ rows of the others pass through Spark's spilling sorter. The test gets 120 files
 
 ## Parquet
 
-Spark's own `ParquetWriteSupport` takes its calendar rebasing from the session, and was not used. `RowEncoder` feeds Iceberg's
-Parquet appender, which also computes the manifest statistics.
+Spark's own `ParquetWriteSupport` takes its calendar rebasing from the session, and was not used. `RowEncoder` first fed Iceberg's
+Parquet appender.
 
 Avoiding boxed values was expected to beat Iceberg's writer. It did not: on 8 input files, on a shared machine, the connector
 took 83 and 73 CPU seconds (zstd 3) against 83 and 70 (zstd 1). The dictionary limit mattered instead: 32 KiB rather than 2 MiB took
@@ -67,7 +88,33 @@ With equal Parquet settings, on `invoice_lines` through the store and alternatin
 against 28.6 and 23.6 s, for the same 1,171 MB. A time limit ended its third run; Iceberg's took 20.1 s. Times fell throughout as other load
 ended, and the connector ran later in each round, so this shows parity, not a gain. peer-tuning.md has the command.
 
-Iceberg's appender parses Hadoop's default configuration for every file, which shows in thread dumps of one-row tasks. It is not fixed.
+### Encoding a page at a time
+
+Over half of a task is Spark's scan and join, which no writer changes. The table gives the writer's CPU samples divided by the task's
+other samples, in one profile each of five writes of two reference files:
+
+| Writer | Ratio |
+|---|---|
+| Iceberg's appender | 0.86 |
+| Parquet's column writers, one zstd context, no size statistics ("Write the connector's files without Iceberg's appender") | 0.84 |
+| **`ColumnChunkWriter`** | 0.64 |
+
+Tuning the library was expected to give 8% and gave nothing. Its column writer makes separate virtual calls for each value's two levels,
+dictionary, fallback check, statistics and Bloom filter. `ColumnChunkWriter` appends plain values to one array, and computes the
+statistics and the dictionary when the page ends. Level and dictionary encoding, page headers, indexes and the footer remain Parquet's.
+zstd is 27% of what remains. Delta encodings were left out, because older Iceberg readers cannot vectorize them.
+
+`bin/benchmark reference --stores 1 --peers-only --peers connector,spark --files N`, alternating, in seconds:
+
+| Files | Its 8 cores | Connector | Iceberg | Connector, CPU | Iceberg, CPU |
+|---|---|---|---|---|---|
+| 8 | Reserved, on a busy machine | 7.5, 6.9, 6.3 | 8.3, 8.2, 7.7 | 51, 47, 42 | 62, 60, 55 |
+| 32 | Overloaded by other work | 64, 90, 59 | 56, 86, 50 | 174, 169, 174 | 220, 215, 218 |
+
+### Bounds with NaN
+
+The connector recorded the bounds of the other values. Spark orders NaN above every number, so `x > 5` skipped
+a file of {1, NaN} and lost a row. Such a column now has no bounds. Files that were written earlier keep theirs until they are overwritten.
 
 ## Tests
 

@@ -17,3 +17,39 @@ The first archive was a dynamic one (`-XX:ArchiveClassesAtExit`). JDK 17.0.15 cr
 `adjust_lambda_proxy_class_dictionary`. The launcher then named a missing archive, which also turns off the JDK's own,
 and `run` on a cluster took 1.3 s. A static dump from a class list replaced it, and the flag is passed only when the
 archive exists.
+
+The static dump then crashed in the same function, which left that installation slow without a message. The log showed
+lambdas that were excluded because they refer to picocli's classes, whose version 49 JDK 17 cannot link in a dump. They
+are the likely cause, and are now a class and a loop. The crash was too rare to prove that. A failed dump is now reported.
+
+The cache was also rebuilt without a change. Its key included the `total` line of `ls`, and the jars' block count
+grew by 8 after they were written. The key now lists only the files.
+
+## The client of a cluster
+
+`run` on a cluster spent 0.5 s outside the job. Each row below is a mean of 6 or 8 runs against a server that answers
+after 100 ms, less those 100 ms, without the launcher. The 12 cores were reserved, but the machine was busy.
+
+| Variant | Time |
+|---|---|
+| Jackson's codecs, the random generator and the HTTP classes initialized on other threads | 435 ms |
+| And `-XX:TieredStopAtLevel=1` | 405 and 422 ms |
+| **And only the client's jars, with their own archive** | 265 ms |
+| And any of `-Xmx1g`, the serial collector, no verification, no reflection inflation, the old locale data | 270 to 296 ms |
+
+The guess was that Jackson dominated. The class path did: the first service lookup opens all 108 jars, and Jackson's date
+format makes one. The threads were not measured alone.
+
+With the launcher, in 12 alternating runs, the median fell from 510 ms (403 to 566) to 300 ms (264 to 314). Of the rest,
+46 ms is the launcher in a checkout, 70 ms the JVM's start, and about 110 ms picocli's reflection. Compiling with
+`-XDstringConcat=inline` gave 278 ms (258 to 294), and was not adopted: it is an undocumented option of javac.
+
+`bin/benchmark small-job`, medians of ten runs, alternating, at load averages of 45 to 107. The job itself was shortened
+by other changes.
+
+| | Before (b5cd36b) | After |
+|---|---|---|
+| The job, from a running client | 0.33, 0.36, 0.30 s | 0.25, 0.27, 0.25 s |
+| The command | 0.84, 0.95, 0.82 s | 0.54, 0.57, 0.55 s |
+
+The target of 0.5 s was missed under this load.
