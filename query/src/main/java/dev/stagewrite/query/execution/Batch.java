@@ -14,6 +14,7 @@ import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.OutrankedRows;
 import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.output.EncodedFile;
@@ -43,6 +44,15 @@ public final class Batch implements AutoCloseable {
 
   /** Below this size, planning the query costs about as much as running it. */
   private static final long SMALL_INPUT_BYTES = 1_000_000;
+
+  /** The input on which filtering in the scan function saves about what compiling it costs. */
+  private static final long BREAK_EVEN_BYTES = 1_500_000_000;
+
+  /** The row count from which keeping short IN lists is worth a look at the plan. */
+  private static final long IN_LIST_ROW_COUNT = 10_000;
+
+  /** The input of all batches that this process has computed. */
+  private static final AtomicLong PROCESS_INPUT_BYTES = new AtomicLong();
 
   private final BatchRunner runner;
   private final QueryPlan plan;
@@ -155,7 +165,7 @@ public final class Batch implements AutoCloseable {
       computeOutput(engine);
       return;
     }
-    FetchedInput.FunctionScan scan = chooseFunctionScan(splitInput).orElse(null);
+    FunctionScan scan = chooseFunctionScan(splitInput).orElse(null);
     if (scan == null) {
       engine.replaceView(formatView(splitInput, requireNonNull(fetchedFiles).getSelectSql()));
       computeOutput(engine);
@@ -167,7 +177,7 @@ public final class Batch implements AutoCloseable {
           scan.file(),
           filters,
           () -> {
-            if (getInputSizeBytes() > SMALL_INPUT_BYTES
+            if (scan.file().getRowCount() >= IN_LIST_ROW_COUNT
                 && filters.stream().anyMatch(filter -> filter.operator() == Operator.IN)) {
               engine.keepShortInLists(plan.sql());
             }
@@ -178,19 +188,23 @@ public final class Batch implements AutoCloseable {
 
   /**
    * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
-   * so small that sharing a prepared query matters. A job of one batch would end before the JIT
-   * compiles it.
+   * so small that sharing a prepared query matters. It first costs seconds of JIT compilation,
+   * which a process with little work does not recover.
    */
-  private Optional<FetchedInput.FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
+  private Optional<FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
     List<RowFilter> keyFilters = new ArrayList<>();
     splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
     boolean isLarge = sourceExchange != null || getInputSizeBytes() > SMALL_INPUT_BYTES;
-    return fetchedFiles == null || runner.getJob().getPlan().batchCount() == 1
+    long sizeBytes = getInputSizeBytes();
+    int batchCount = runner.getJob().getPlan().batchCount();
+    long workBytes = PROCESS_INPUT_BYTES.getAndAdd(sizeBytes) + sizeBytes * batchCount;
+    boolean needsFilter = isLarge && plan.firstRankWindow() == null;
+    return fetchedFiles == null || batchCount == 1 || (needsFilter && workBytes < BREAK_EVEN_BYTES)
         ? Optional.empty()
-        : fetchedFiles.findFunctionScan(keyFilters, isLarge && plan.firstRankWindow() == null);
+        : FunctionScan.findScan(fetchedFiles, keyFilters, needsFilter);
   }
 
-  private void skipOutrankedRows(FetchedInput.FunctionScan scan) {
+  private void skipOutrankedRows(FunctionScan scan) {
     FirstRankWindow window = plan.firstRankWindow();
     if (window != null) {
       OutrankedRows.skipRows(

@@ -1,14 +1,13 @@
 package dev.stagewrite.query.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import dev.stagewrite.query.input.scan.RowFilter;
-import dev.stagewrite.query.input.scan.ScanFile;
-import dev.stagewrite.query.input.scan.ScanFunction;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,12 +34,8 @@ public final class FetchedInput implements AutoCloseable {
   /** The files that have one schema. */
   private record Scan(String selectList, List<Path> paths, List<CopiedRowGroup> rowGroups) {}
 
-  /**
-   * The input as the scan function reads it.
-   *
-   * @param selectSql a SELECT of the same columns as {@link #getSelectSql}
-   */
-  public record FunctionScan(String selectSql, ScanFile file, List<RowFilter> filters) {}
+  /** A local file that holds all rows of an input. */
+  public record LocalFile(Path path, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {}
 
   FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
     this.fetcher = fetcher;
@@ -61,39 +56,25 @@ public final class FetchedInput implements AutoCloseable {
     scan.rowGroups().addAll(rowGroups);
   }
 
-  /**
-   * Returns the input for the scan function, if it is one local file that the function supports.
-   *
-   * @param addedFilters conditions that the query applies beside those of the input
-   * @param needsFilter whether to return nothing unless a filter makes the function faster than
-   *     DuckDB's reader
-   */
-  public Optional<FunctionScan> findFunctionScan(
-      List<RowFilter> addedFilters, boolean needsFilter) {
-    List<RowFilter> filters = new ArrayList<>(listRowFilters());
-    filters.addAll(addedFilters);
-    if (files.size() != 1 || (needsFilter && filters.isEmpty())) {
+  /** Returns the local file, if there is exactly one. */
+  public Optional<LocalFile> findOnlyFile() {
+    if (files.size() != 1) {
       return Optional.empty();
     }
-    Map.Entry<List<SchemaElement>, Scan> entry = scans.entrySet().iterator().next();
-    Scan scan = entry.getValue();
-    String selectSql =
-        addPlaceholders("SELECT " + scan.selectList() + " FROM " + ScanFunction.CALL_SQL);
-    return ScanFile.indexPages(scan.paths().get(0), entry.getKey(), scan.rowGroups())
-        .filter(file -> !needsFilter || file.isFasterWithFilters(filters))
-        .map(file -> new FunctionScan(selectSql, file, filters));
+    Map.Entry<List<SchemaElement>, Scan> scan = scans.entrySet().iterator().next();
+    return Optional.of(
+        new LocalFile(files.get(0).getPath(), scan.getKey(), scan.getValue().rowGroups()));
   }
 
-  private List<RowFilter> listRowFilters() {
-    return RangeFilter.parseFilters(input.filters(), input.columns()).stream()
-        .map(
-            filter ->
-                new RowFilter(
-                    filter.column(),
-                    filter.operator(),
-                    filter.values(),
-                    filter.operator() == InputFilter.Operator.IS_NULL))
-        .toList();
+  /** As {@link #getSelectSql}, where {@code functionSql} returns the rows of {@code file}. */
+  public String formatSelectFrom(LocalFile file, String functionSql) {
+    return addPlaceholders(
+        "SELECT " + requireNonNull(scans.get(file.schema())).selectList() + " FROM " + functionSql);
+  }
+
+  /** Returns the input's filters with parsed constants. */
+  public List<RangeFilter> listFilters() {
+    return RangeFilter.parseFilters(input.filters(), input.columns());
   }
 
   /**

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values in the form of the bounds of {@link ValueRange}
  */
-record RangeFilter(Column column, Operator operator, List<Object> values) {
+public record RangeFilter(Column column, Operator operator, List<Object> values) {
   private static final Set<String> INTEGER_TYPES =
       Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT");
   private static final Pattern NUMBER_PATTERN =

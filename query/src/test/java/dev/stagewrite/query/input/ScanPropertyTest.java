@@ -11,6 +11,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -62,8 +63,7 @@ class ScanPropertyTest extends InputTestBase {
   private Optional<String> scanDigest(String name, List<InputFilter> filters, String condition) {
     List<String> digests = new ArrayList<>();
     try (FetchedInput fetched = fetchFile(name, filters)) {
-      fetched
-          .findFunctionScan(List.of(), false)
+      FunctionScan.findScan(fetched, List.of(), false)
           .ifPresent(
               scan ->
                   function.runWithFile(

@@ -56,7 +56,7 @@ class PlanReuseTest {
             "%02d.parquet".formatted(index),
             "SELECT md5(range::VARCHAR) AS id, 'kind ' || range %% 5 AS kind, %s FROM range(%d, %d)"
                 .formatted(
-                    amounts.get(index % 4), 100 * index, 100 * index + (index == 5 ? 40_000 : 60)));
+                    amounts.get(index % 4), 100 * index, 100 * index + (index == 5 ? 12_000 : 60)));
       }
       fixture.executeSql(
           "CREATE TABLE events AS FROM read_parquet(%s, union_by_name = true)"

@@ -193,7 +193,7 @@ public final class ScanFile {
     return pagesByColumn.get(columnIndex);
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 

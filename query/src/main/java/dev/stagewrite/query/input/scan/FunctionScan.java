@@ -1,0 +1,43 @@
+package dev.stagewrite.query.input.scan;
+
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.input.RangeFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An input as the {@link ScanFunction} reads it.
+ *
+ * @param selectSql a SELECT of the same columns as {@link FetchedInput#getSelectSql}
+ */
+public record FunctionScan(String selectSql, ScanFile file, List<RowFilter> filters) {
+  /**
+   * Returns the scan of {@code input}, if that is one local file that the function supports.
+   *
+   * @param addedFilters conditions that the query applies beside those of the input
+   * @param needsFilter whether to return nothing unless a filter makes the function faster than
+   *     DuckDB's reader
+   */
+  public static Optional<FunctionScan> findScan(
+      FetchedInput input, List<RowFilter> addedFilters, boolean needsFilter) {
+    List<RowFilter> filters = new ArrayList<>(addedFilters);
+    for (RangeFilter filter : input.listFilters()) {
+      filters.add(
+          new RowFilter(
+              filter.column(),
+              filter.operator(),
+              filter.values(),
+              filter.operator() == Operator.IS_NULL));
+    }
+    FetchedInput.LocalFile local = input.findOnlyFile().orElse(null);
+    if (local == null || (needsFilter && filters.isEmpty())) {
+      return Optional.empty();
+    }
+    String selectSql = input.formatSelectFrom(local, ScanFunction.CALL_SQL);
+    return ScanFile.indexPages(local.path(), local.schema(), local.rowGroups())
+        .filter(file -> !needsFilter || file.isFasterWithFilters(filters))
+        .map(file -> new FunctionScan(selectSql, file, filters));
+  }
+}
