@@ -109,7 +109,10 @@ zstd is 27% of what remains. Delta encodings were left out, because older Iceber
 | Files | Its 8 cores | Connector | Iceberg | Connector, CPU | Iceberg, CPU |
 |---|---|---|---|---|---|
 | 8 | Reserved, on a busy machine | 7.5, 6.9, 6.3 | 8.3, 8.2, 7.7 | 51, 47, 42 | 62, 60, 55 |
+| 16 | Reserved, on a busy machine | 11.7, 12.8, 11.8 | 14.2, 15.6, 14.6 | 85, 88, 85 | 102, 109, 105 |
 | 32 | Overloaded by other work | 64, 90, 59 | 56, 86, 50 | 174, 169, 174 | 220, 215, 218 |
+
+In the last row each peer got only 2 to 4 of its cores, and the connector took longer with 20% less CPU. That was not investigated.
 
 ### Bounds with NaN
 
