@@ -82,7 +82,8 @@ reads them. With many buckets that fragments the exchange, so above 512 open col
 Requests grow with maps times buckets. A merging stage between the two would remove that, at the price of writing
 everything twice; it was not built. Instead consecutive batches are combined into at most 2,048 maps, and an input above
 2 TB is refused. That bounds the reads at 2.1 million, and the index, now in primitive arrays, at about 30 MB in a worker.
-These are calculated: the largest runs had 260 maps, and 16 full-size maps with 1,024 buckets.
+These are calculated: the largest runs had 2,048 tiny maps with 64 buckets (13 s in one process with a 512 MB heap, equal to
+an unsplit run), and 16 full-size maps with 1,024 buckets.
 
 ## Partitioned Iceberg inputs
 

@@ -26,7 +26,7 @@ chunks and writing them partition by partition should help; it is not built.
 
 With eight such batches at once in a 1 GB heap, files are finished early, over 8,000 for each batch, and the heap is
 exhausted: a batch holds the statistics of all its files until it is staged, about 4 KB each. Limiting the files
-that wait for upload to 256 did not prevent that.
+that wait for upload to 256 did not prevent that. With 384 MB for each batch, one takes 9.9 to 14.3 CPU s and writes 4,723 files.
 
 The first memory limit was 256 MiB for each writer, which eight slots in a 1 GB heap cannot afford. It is now a share of the heap.
 At the limit, buffered values are encoded first, which shrinks them about six times, and only then are files finished early.

@@ -48,5 +48,6 @@ The reference query on 32 local files, in a warm JVM on a busy machine:
 | Open the two inputs | 5 and 15 |
 | Close DuckDB | 14 |
 
-A coordinator now keeps the engine of its last plan, and inputs are opened concurrently. A failed plan closes its engine.
+A coordinator now keeps the engine of its last plan, and inputs are opened concurrently. The cache alone cut the
+planning thread's CPU from 79 ms (62 to 90) to 44 ms (31 to 50), in 20 alternating warm plans. A failed plan closes its engine.
 Resetting the engine by a rollback was rejected, because an error that the planner handles can abort the transaction.
