@@ -72,6 +72,7 @@ The ratio was 47 and 57%, so neither the probes nor the delay of large clusters 
 slowest of 64 uneven machines on the path of every worker, remain. Both series were also slower than before. The
 machines differed, but the extra attempts are 16 to 41% of the batches where 4% were injected: speculation on a
 saturated store, perhaps misled by the small batches at the end of the job, is the next thing to examine.
+[store-scaling.md](store-scaling.md) continues from here.
 
 ## 40 TB in an hour (extrapolated)
 

@@ -82,4 +82,4 @@ Smaller writes removed the loss. The chunks stay because they bound the memory o
 fell from 4.3 to 5.9 GB/s to 1.6 to 1.8 GB/s. A job often reads inputs that were just uploaded, so it was removed.
 
 What remains is three page-cache copies, two loopback transfers and, in a fresh process, compilation.
-Not tried: sending to the replicas with `sendfile` from the local copy, and Netty's epoll transport.
+[store-uploads.md](store-uploads.md) continues from here.

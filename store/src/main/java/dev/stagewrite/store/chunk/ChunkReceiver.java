@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the large request bodies of one connection into chunks before Vert.x sees them. Vert.x
- * would copy the result of each socket read into a new heap array (journal/store-cpu.md). Confined
- * to the connection's event loop.
+ * would copy the result of each socket read into a new heap array (journal/store-uploads.md).
+ * Confined to the connection's event loop.
  */
 public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<ChunkReceiver> KEY =
