@@ -94,4 +94,4 @@ clusters at different loads, so the gain is only likely.
 
 About 0.5 s of a job is not computation: 170 ms of planning, 110 ms for the first fetch, half of a small
 batch of idle time for each slot, and 70 to 140 ms for the last upload and the commit. The rest needs less CPU, of
-which 63% is inside DuckDB. A large further gain would need another Parquet reader.
+which 63% is inside DuckDB. parquet-scan.md tries another Parquet reader.
