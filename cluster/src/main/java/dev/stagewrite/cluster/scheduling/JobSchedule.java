@@ -30,9 +30,9 @@ public final class JobSchedule {
    * Dispatch pauses while the committer is checking this many records, so that a saturated store
    * slows the workers and leaves no backlog for the commit.
    */
-  public static final int COLLECTION_LIMIT = 512;
+  public static final int COLLECTION_LIMIT = 1024;
 
-  private static final int MINIMUM_WINDOW_SIZE = 3 * COLLECTION_LIMIT;
+  private static final int MINIMUM_WINDOW_SIZE = 2 * COLLECTION_LIMIT;
   private static final int WINDOW_GROWTH_PER_TICK = 32;
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int SCANNED_BATCHES_PER_TICK = 512;

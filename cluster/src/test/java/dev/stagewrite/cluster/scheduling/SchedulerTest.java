@@ -245,7 +245,7 @@ class SchedulerTest {
     advanceClock(20);
     collectedIndexes.forEach(index -> scheduler.finishCollection(job, index, null));
     advanceClock(20);
-    assertThat(worker.held.size()).isBetween(1000, 2000);
+    assertThat(worker.held.size()).isBetween(2000, 2500);
     advanceClock(2000);
     assertThat(worker.held.size()).isEqualTo(4000);
   }
