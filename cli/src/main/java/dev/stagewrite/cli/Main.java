@@ -9,7 +9,6 @@ import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
 import dev.stagewrite.cli.node.StoreCommand;
 import dev.stagewrite.cli.node.WorkerCommand;
-import dev.stagewrite.cli.startup.Preloader;
 import dev.stagewrite.cli.table.ExpireCommand;
 import dev.stagewrite.cli.table.FilesCommand;
 import dev.stagewrite.cli.table.GcCommand;

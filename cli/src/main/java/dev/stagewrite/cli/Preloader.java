@@ -1,4 +1,4 @@
-package dev.stagewrite.cli.startup;
+package dev.stagewrite.cli;
 
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -10,11 +10,11 @@ import java.net.URI;
 import picocli.CommandLine;
 
 /** Initializes libraries on other threads while the main thread parses the arguments. */
-public final class Preloader {
+final class Preloader {
   private Preloader() {}
 
   /** Starts the threads, which send no request. */
-  public static void startThreads(boolean isJobSubmission) {
+  static void startThreads(boolean isJobSubmission) {
     startThread(isJobSubmission ? Preloader::initializeJobCodecs : () -> Json.encodeValue(""));
     startThread(Preloader::verifyParserClass);
     if (isJobSubmission) {
