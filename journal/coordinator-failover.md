@@ -55,3 +55,44 @@ each worker's first message.
 runs on a loaded machine: the job took 3.82 s (3.59 to 4.32) without the kill and 7.36 s (6.10 to
 8.12) with it. The takeovers took 2.90, 2.74 and 2.71 s, and the jobs replayed
 0, 0 and 0 batches.
+
+## What the workers tell a standby
+
+A holder that reached the store but no worker renewed its lease for ever. Workers now answer each standby's
+heartbeat, which proves both directions, and say which epoch they follow.
+
+| Option | Verdict |
+|---|---|
+| The holder releases the lease when it has no worker | A cluster without workers would pass the lease around. |
+| A standby takes over when its workers report no active coordinator | With workers on both sides of a partition, each side would take it back. |
+| The record holds the holder's worker count, and a standby needs more than twice as many | Chosen. It also covers a holder that keeps 1 of 600 workers. |
+
+The same messages show that the holder's process has died, because its sockets close. If most workers
+say so, three unchanged reads suffice. A power loss closes no socket, and still takes ten. A
+shorter timeout for all cases was rejected: one dead store node stalls a renewal for 1.5 s.
+
+A standby also loads the first job that it sees and rehearses its commit, so that a takeover does not
+load Iceberg and Avro. That was not timed alone. The bounds in fast-commit.md leave a successor a few
+open ranges to read, where there could be 57.
+
+`bin/benchmark fault-overhead --workers 10 --batches 400` on 12 cores of a loaded machine: the takeovers
+took 1.16 and 0.99 s, and 2.32 s when a store node died at the same time.
+
+In one partition on an overloaded machine, the standby took over after 9 s, which was not explained, and
+clients then needed 9 s more. Their timeout for the unreachable coordinator had grown by half in each round.
+It now grows by a tenth while a standby answers. That change was not measured.
+
+## Three failures at once
+
+`bin/benchmark fault-overhead --workers 10 --batches 10000 --warm-ups 0 --runs 1` at `a7517cf`, on 32 quiet
+cores, alternating `--faults none` and `--faults combined`. At a third of the job, one worker, the active
+coordinator and one of three store nodes get SIGKILL, and only the worker is replaced.
+
+| | Wall time, s | Takeover, s |
+|---|---|---|
+| No failure | 160.1; 158.3; 173.8 | |
+| Combined | 157.9; 156.0; 163.3 | 0.71; 0.82; 0.93 |
+
+The cost is below the variation between runs. The job was sized for three minutes on a slower machine, and
+came out shorter. An 11.5 s job took 13.3 s with the same failures in one run; those 1.8 s would be 1% of three
+minutes (extrapolated). The job is bound by the workers' CPU, so the lost store capacity costs nothing here.

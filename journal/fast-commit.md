@@ -48,3 +48,33 @@ for the encoder of one range. Interleaving and the higher concurrency were chang
 For a half-finished job, a listing of the records would take at least 125 pages and can be stale, and a stored high-water mark adds writes
 and serves only the coordinator. Sampling four keys of each unrecorded range needs neither: the recovery sends 3,249 requests, where an
 exact one reads 125,000 absent keys.
+
+## On a saturated store (`bin/benchmark coordinator-scale`)
+
+On 600 machines at 5,900 batches/s the commit took 595 and 823 ms. The benchmark had missed that, because its workers sent no requests.
+They now share one queue of 24,000 requests/s with the coordinator. That gave 1,432 to 1,695 ms, and the new log line of the commit's
+phases put all but about 90 ms before the commit had started. So the guesses of cold code, garbage collection and many open ranges were
+wrong, at least in this model.
+
+Store latency raised the prefetch depth, which raised the latency, up to 19,200 concurrent fetches. The 256 threads that check files got
+their share of that queue, and 8,192 records or more waited for them when the last batch ended.
+
+| Version, 250,000 batches, 600 slots, a loaded machine | Commit, ms | Heap, MB |
+|---|---|---|
+| Before | 1,695; 1,432; 1,465 | 277 to 317 |
+| Prefetch of 1,024 batches for the cluster; dispatch pauses at 512 pending checks; 1,024 threads | 197; 302; 194 | 35 |
+| Also: three threads encode the records before the checks start | 97; 90 | 26 |
+| Also: a congestion window | 110 | 21 |
+
+In the second row, 88% of all lock waits were for the monitor of one range. It is not fair, so the record that was added last had been
+reported long before. The latency was counted from that report; from the third row on it is counted from the latest report, as
+documented. Part of that row's gain is this correction.
+
+With 6,000 slots the third version took 1,069 ms at 2.5 million batches: after each pause all slots refilled at once, and the commit
+had 11,178 requests. Dispatch now resumes from the number of running batches, and adds 32 on each tick. That took 96 and 100 ms at
+250,000 batches.
+
+A limit of 512 (`a7517cf`) was too low: it is about what this store needs to stay busy, so the store idled in each pause. With
+`--batches 90000 --workers 600` on 12 cores, three alternating runs took 21.0 to 21.2 s at 512, and 17.8 to 18.6 s at 1,024 with a
+larger minimum window, with commits of 93 to 99 ms in both. The code before these changes took 20.5 s. At 1,024 on the loaded machine,
+the commit took 111, 94 and 123 ms at 250,000 batches, and 124 ms in one run of 2.5 million batches and 6,000 slots, in 136 MB of heap.

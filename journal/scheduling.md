@@ -29,7 +29,8 @@ count, a job of tiny batches would keep every queue too long for a job of large 
 Prefetch hoards work at the end of a job. Turning it off near the end needs a guess of what "near"
 is. Instead, an idle slot takes a waiting batch from the longest queue, which costs one fetch. Only
 then are running attempts duplicated: after 1.5 times the median, or at once on a worker whose
-batches compute 2.5 times slower than the median.
+batches compute 2.5 times slower than the median. speculation.md replaces that rule, and fast-commit.md
+adds a bound on prefetch.
 
 Until one batch of a job has finished there is no median, and the threshold is 90 s. A shorter one
 would run every long single-batch query twice.
