@@ -67,6 +67,17 @@ Nested and rare types still use `COPY`, because the Java encoder converts them t
 files either way, so the stored format is unchanged. Comet aggregates before its shuffle, and this exchange carries every
 row; a partial aggregate in the maps is the remaining large gain, and was not built.
 
+`bin/benchmark reference --stores 1 --files 16 --peers comet,spark --query ...` at `a23f436`. The engines alternated
+on the same eight cores, which other work also used (load average 24 to 48 on 32 cores). Every result was checked.
+
+| Wall s | Stagewrite | Spark with Comet | Spark |
+|---|---|---|---|
+| `container_totals` | 7.75, 5.86, 6.68 | 8.21, 8.28, 8.57 | 16.8, 18.7, 17.6 |
+| `latest_container_events` (two runs) | 7.51, 11.13 | 28.3, 36.2 | 53.1, 47.6 |
+| `latest_events`, by key ranges | 5.56 (5.52 to 5.79) | 23.2 (22.0 to 25.5) | 24.5 (24.4 to 25.4) |
+
+The last round of maps is now split like that of a row-local job, which was not timed alone.
+
 ### Many buckets
 
 At its share of the heap the encoder finishes all files, so a bucket gets several segments. They adjoin, and one request

@@ -51,3 +51,11 @@ The reference query on 32 local files, in a warm JVM on a busy machine:
 A coordinator now keeps the engine of its last plan, and inputs are opened concurrently. The cache alone cut the
 planning thread's CPU from 79 ms (62 to 90) to 44 ms (31 to 50), in 20 alternating warm plans. A failed plan closes its engine.
 Resetting the engine by a rollback was rejected, because an error that the planner handles can abort the transaction.
+
+## One file with half of the rows
+
+The small batches of the last round were chosen by whole files, so a job that ends in one large file had none. They are
+now cut from the last round's batches. `bin/benchmark reference --skewed --stores 1 --runs 5`, on 12 cores of a busy
+machine, alternates the two inputs: 5.93 s (5.71 to 6.21) for equal files and 6.18 s (5.90 to 6.28) for the skewed
+ones, 4.2% more. Both have 56 batches. The worker's CPU is about 3% higher too, which was not profiled. The earlier
+rule was not timed.
