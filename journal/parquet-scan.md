@@ -48,6 +48,14 @@ because of the JIT.
 `bin/benchmark batch-cpu --runs 5 --warm-up-runs 5` in a 1 GB heap puts the whole batch at 0.71, 0.78 and 0.79 times
 DuckDB's `COPY`. Before, it was 0.95, 1.02 and 1.16.
 
+`bin/benchmark reference --runs 2 --stores 1` on 12 cores, three clusters of each build in turn, at a load average of about 30.
+The later build also has the other changes of that period. The job takes about 0.85 times as long, so 0.7 is missed.
+
+| Build | Wall time, s | Worker CPU, s |
+|---|---|---|
+| Before (b5cd36b) | 8.34, 7.37, 7.56, 7.36, 7.06, 6.54 | 59.8, 54.1, 53.6, 52.6, 51.1, 48.9 |
+| After | 6.32, 6.42, 6.86, 6.31, 6.78, 5.99 | 46.5, 47.4, 50.9, 46.5, 49.6, 44.4 |
+
 ## Each change
 
 | Change | Effect on `invoice_lines` |
