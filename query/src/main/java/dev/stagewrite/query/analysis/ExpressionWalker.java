@@ -1,6 +1,7 @@
 package dev.stagewrite.query.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -118,12 +119,27 @@ final class ExpressionWalker {
    * refers to would not be read.
    */
   void checkAllReferencesVisited(JsonNode tree) {
-    if (PlanJson.getType(tree).equals("BOUND_REF") && !visitedReferences.contains(tree)) {
-      throw new UnknownPlanException(
-          "an unknown use of column '" + tree.path("alias").asText() + "'");
+    for (JsonNode reference : listReferences(tree)) {
+      if (!visitedReferences.contains(reference)) {
+        throw new UnknownPlanException(
+            "an unknown use of column '" + reference.path("alias").asText() + "'");
+      }
     }
-    for (JsonNode child : listChildren(tree)) {
-      checkAllReferencesVisited(child);
+  }
+
+  /** Returns the column references in {@code tree}. */
+  static List<JsonNode> listReferences(JsonNode tree) {
+    List<JsonNode> references = new ArrayList<>();
+    collectReferences(tree, references);
+    return references;
+  }
+
+  private static void collectReferences(JsonNode node, List<JsonNode> references) {
+    if (PlanJson.getType(node).equals("BOUND_REF")) {
+      references.add(node);
+    }
+    for (JsonNode child : listChildren(node)) {
+      collectReferences(child, references);
     }
   }
 

@@ -136,8 +136,7 @@ final class FirstRankFinder {
 
   /** Adds the input columns from which {@code expressions} of {@code parent} are computed. */
   private void addSourceColumns(JsonNode parent, JsonNode expressions, Set<String> names) {
-    for (JsonNode reference :
-        PlanJson.listObjects(expressions).stream().filter(FirstRankFinder::isReference).toList()) {
+    for (JsonNode reference : ExpressionWalker.listReferences(expressions)) {
       OutputColumn column = resolveReference(parent, reference);
       if (isProjection(column.operator())) {
         addSourceColumns(

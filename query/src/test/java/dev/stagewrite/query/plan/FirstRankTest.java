@@ -52,6 +52,17 @@ class FirstRankTest extends QueryTestBase {
   }
 
   @Test
+  void takesOnlyTheCapturesOfLambdasAsKeyColumns() {
+    addInput(3000);
+    String sql =
+        "SELECT v FROM e WHERE list_reduce([1, 2], lambda a, b, i: a + b + i + f + k) % 2 = 0 QUALIFY "
+            + RANK
+            + " = 1";
+    assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).firstRankWindow())
+        .isEqualTo(new FirstRankWindow(List.of("f", "k"), new Column("t", "INTEGER"), true));
+  }
+
+  @Test
   void findsNoWindowIfOutrankedRowsMatter() {
     addInput(10);
     for (String sql :
