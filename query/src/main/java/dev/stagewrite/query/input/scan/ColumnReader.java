@@ -108,6 +108,11 @@ final class ColumnReader implements AutoCloseable {
     if (page.isVersion2()) {
       DataPageHeaderV2 header = page.header().getData_page_header_v2();
       int levelBytes = header.getDefinition_levels_byte_length();
+      if (levelBytes > page.header().getCompressed_page_size()) {
+        throw new IOException(
+            "a page of %d bytes states %d bytes of definition levels"
+                .formatted(page.header().getCompressed_page_size(), levelBytes));
+      }
       levelInput.openRange(
           page.bodyOffset(), levelBytes, levelBytes, CompressionCodec.UNCOMPRESSED);
       openBody(
@@ -166,7 +171,6 @@ final class ColumnReader implements AutoCloseable {
     int valueCount = rowCount;
     if (levelDecoder != null && !levelDecoder.skipRun(1, rowCount)) {
       levelDecoder.readValues(levels, rowCount);
-      checkRange(levels, rowCount, 1, "definition level");
       valueCount = sumLevels(rowCount);
     }
     if (valueCount > 0 && idDecoder == null && valueDecoder == null) {
@@ -175,7 +179,7 @@ final class ColumnReader implements AutoCloseable {
     isDictionaryBlock = idDecoder != null;
     if (idDecoder != null) {
       idDecoder.readValues(ids, valueCount);
-      checkRange(ids, valueCount, dictionary.getCount() - 1, "dictionary id");
+      checkIds(ids, valueCount, dictionary.getCount() - 1);
     } else if (valueDecoder != null) {
       valueDecoder.readValues(blockValues, valueCount);
     } else {
@@ -188,14 +192,13 @@ final class ColumnReader implements AutoCloseable {
     }
   }
 
-  private static void checkRange(int[] numbers, int count, int maximum, String description)
-      throws IOException {
+  private static void checkIds(int[] ids, int count, int maximum) throws IOException {
     int signs = 0;
     for (int index = 0; index < count; index++) {
-      signs |= numbers[index] | (maximum - numbers[index]);
+      signs |= ids[index] | (maximum - ids[index]);
     }
     if (signs < 0) {
-      throw new IOException("a " + description + " is above " + maximum);
+      throw new IOException("a dictionary id is above " + maximum);
     }
   }
 

@@ -63,6 +63,13 @@ final class HybridDecoder {
       isPacked = (header & 1) != 0;
       remainingRunLength = (header >>> 1) * (isPacked ? 8 : 1);
       repeatedValue = isPacked ? 0 : input.readInteger((width + 7) / 8);
+      if (Integer.toUnsignedLong(repeatedValue) >>> width != 0) {
+        throw new IOException(
+            "a run of bit width "
+                + width
+                + " has the value "
+                + Integer.toUnsignedLong(repeatedValue));
+      }
     }
   }
 

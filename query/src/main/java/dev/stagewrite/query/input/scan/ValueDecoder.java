@@ -46,7 +46,7 @@ interface ValueDecoder {
       decoder.readValues(bits, count);
       long[] words = target.resetValues(count);
       for (int index = 0; index < count; index++) {
-        words[index] = bits[index] & 1;
+        words[index] = bits[index];
       }
     };
   }
