@@ -80,29 +80,43 @@ public final class StoreNode implements AutoCloseable {
   private static PrometheusMeterRegistry createRegistry(KeyValueStore store, Topology topology) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Gauge.builder("stagewrite.store.ready", () -> store.getHealth().ready() ? 1 : 0)
+        .description("1 while the health check passes")
         .register(registry);
     Gauge.builder("stagewrite.store.missing.bodies", () -> store.getHealth().missingBodyCount())
+        .description("Bodies whose local copy is missing or not yet checked")
         .register(registry);
-    Map<String, ToLongFunction<KeyValueStore.GroupHealth>> groupGauges =
-        Map.of(
-            "stagewrite.store.leader",
-            group -> group.role().equals("LEADER") ? 1 : 0,
-            "stagewrite.store.backlog.entries",
-            KeyValueStore.GroupHealth::backlogEntryCount);
     for (int groupIndex : topology.getLocalGroups()) {
-      groupGauges.forEach(
-          (name, value) ->
-              Gauge.builder(
-                      name,
-                      () ->
-                          store.getHealth().groups().stream()
-                              .filter(group -> group.groupIndex() == groupIndex)
-                              .mapToLong(value)
-                              .sum())
-                  .tag("group", Integer.toString(groupIndex))
-                  .register(registry));
+      createGroupGauge(
+              "stagewrite.store.leader",
+              store,
+              groupIndex,
+              group -> group.role().equals("LEADER") ? 1 : 0)
+          .description("1 while this node leads the group")
+          .register(registry);
+      createGroupGauge(
+              "stagewrite.store.backlog.entries",
+              store,
+              groupIndex,
+              KeyValueStore.GroupHealth::backlogEntryCount)
+          .description("Log entries that are not yet replicated or applied")
+          .register(registry);
     }
     return registry;
+  }
+
+  private static Gauge.Builder<?> createGroupGauge(
+      String name,
+      KeyValueStore store,
+      int groupIndex,
+      ToLongFunction<KeyValueStore.GroupHealth> value) {
+    return Gauge.builder(
+            name,
+            () ->
+                store.getHealth().groups().stream()
+                    .filter(group -> group.groupIndex() == groupIndex)
+                    .mapToLong(value)
+                    .sum())
+        .tag("group", Integer.toString(groupIndex));
   }
 
   /** Returns the bound S3 port. */

@@ -22,8 +22,15 @@ final class RequestMetrics {
 
   RequestMetrics(MeterRegistry registry) {
     this.registry = registry;
-    receivedBytes = registry.counter("stagewrite.s3.received.bytes");
-    sentBytes = registry.counter("stagewrite.s3.sent.bytes");
+    receivedBytes = registerCounter("received.bytes", "Bytes of request bodies");
+    sentBytes = registerCounter("sent.bytes", "Bytes of response bodies");
+  }
+
+  private Counter registerCounter(String name, String description, String... tags) {
+    return Counter.builder("stagewrite.s3." + name)
+        .description(description)
+        .tags(tags)
+        .register(registry);
   }
 
   /** {@code operation} is null for a request that was refused before it was routed. */
@@ -44,8 +51,8 @@ final class RequestMetrics {
                 Integer.toString(status)
               };
               return new Counters(
-                  registry.counter("stagewrite.s3.requests", tags),
-                  registry.counter("stagewrite.s3.request.seconds", tags));
+                  registerCounter("requests", "Answered requests", tags),
+                  registerCounter("request.seconds", "Total duration of the requests", tags));
             });
     counters.requestCount().increment();
     counters.seconds().increment((double) durationNanos / TimeUnit.SECONDS.toNanos(1));

@@ -2,6 +2,7 @@ package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.peer.PeerServer;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -31,14 +32,17 @@ public final class S3Server {
     int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);
     AdminHandler admin = new AdminHandler(options.adminToken(), store, registry, faults);
+    Counter connectionFailures =
+        Counter.builder("stagewrite.s3.connection.failures")
+            .description("Connections that failed before their first request")
+            .register(registry);
     Supplier<Deployable> listener =
         () ->
             context -> {
               S3Handler handler = new S3Handler(store, options, faults, registry);
               return vertx
                   .createHttpServer(createHttpOptions(options))
-                  .exceptionHandler(
-                      unused -> registry.counter("stagewrite.s3.connection.failures").increment())
+                  .exceptionHandler(unused -> connectionFailures.increment())
                   .connectionHandler(PeerServer::configureServerConnection)
                   .requestHandler(
                       request ->
