@@ -53,7 +53,16 @@ public final class Codec {
       }
       return value;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Decodes a peer's request, or throws a failure with status 400. */
+  public static <T> T decodeRequest(byte[] content, Class<T> type) {
+    try {
+      return decodeBytes(content, type);
+    } catch (UncheckedIOException e) {
+      throw Failures.createInvalidMessage(String.valueOf(e.getMessage()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionException;
 
 /** Creates the failures of the storage layer. */
 public final class Failures {
+  private static final int INVALID_MESSAGE = 400;
   private static final int UNAVAILABLE = 503;
   private static final int DISK_FULL = 507;
 
@@ -13,6 +14,12 @@ public final class Failures {
   /** A failure that the client should retry. A write may or may not have been applied. */
   public static StoreException createUnavailable(String message) {
     return new StoreException(UNAVAILABLE, "ServiceUnavailable", message);
+  }
+
+  /** The answer to a peer's request that cannot be decoded. */
+  public static StoreException createInvalidMessage(String cause) {
+    return new StoreException(
+        INVALID_MESSAGE, "InvalidRequest", "cannot decode the message: " + cause);
   }
 
   public static StoreException createDiskFull(String message) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,9 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedSupplier;
 
@@ -55,7 +58,7 @@ final class MessageReceiver implements AutoCloseable {
             .thenCompose(
                 message -> {
                   timer.suspendTimer();
-                  return callUnchecked(() -> startMessage(operation, message));
+                  return startMessage(operation, message);
                 })
             .whenComplete((message, failure) -> timer.resumeTimer())
             .thenApply(MessageLite::toByteArray);
@@ -63,13 +66,12 @@ final class MessageReceiver implements AutoCloseable {
     return reply;
   }
 
-  private CompletableFuture<MessageLite> startMessage(Operation operation, byte[] content)
-      throws IOException {
+  private CompletableFuture<MessageLite> startMessage(Operation operation, byte[] content) {
     if (operation != Operation.APPEND_ENTRIES) {
       return CompletableFuture.supplyAsync(
           () -> callUnchecked(() -> processMessage(operation, content)), executor);
     }
-    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
+    AppendEntriesRequestProto request = decodeRequest(content, AppendEntriesRequestProto.parser());
     DivisionInfo info = division.getInfo();
     // Ratis blocks only to change its role or to save a new term.
     boolean mayBlock = !info.isFollower() || info.getCurrentTerm() != request.getLeaderTerm();
@@ -79,6 +81,14 @@ final class MessageReceiver implements AutoCloseable {
             unused -> callUnchecked(() -> protocol.appendEntriesAsync(request)),
             mayBlock ? executor : Runnable::run)
         .thenApply(this::checkReply);
+  }
+
+  private static <T> T decodeRequest(byte[] content, Parser<T> parser) {
+    try {
+      return parser.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw Failures.createInvalidMessage(String.valueOf(e.getMessage()));
+    }
   }
 
   private static <T> T callUnchecked(CheckedSupplier<T, IOException> call) {
@@ -91,10 +101,12 @@ final class MessageReceiver implements AutoCloseable {
 
   private MessageLite processMessage(Operation operation, byte[] content) throws IOException {
     return switch (operation) {
-      case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(content));
-      case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(content));
+      case REQUEST_VOTE -> requestVote(decodeRequest(content, RequestVoteRequestProto.parser()));
+      case INSTALL_SNAPSHOT ->
+          installSnapshot(decodeRequest(content, InstallSnapshotRequestProto.parser()));
       case START_ELECTION ->
-          server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(content));
+          server.startLeaderElection(
+              decodeRequest(content, StartLeaderElectionRequestProto.parser()));
       default -> throw new IllegalArgumentException(operation + " is not a Raft message");
     };
   }

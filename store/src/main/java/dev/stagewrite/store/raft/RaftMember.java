@@ -310,7 +310,7 @@ public final class RaftMember implements AutoCloseable {
    * the sender lags so far that writes would stall.
    */
   public void serveLeadershipRequest(byte[] content) throws IOException {
-    LeadershipRequest request = Codec.decodeBytes(content, LeadershipRequest.class);
+    LeadershipRequest request = Codec.decodeRequest(content, LeadershipRequest.class);
     requireLeaderTerm();
     long lagEntries = division.getRaftLog().getLastCommittedIndex() - request.lastEntryIndex();
     if (lagEntries > TRANSFER_LAG_LIMIT_ENTRIES) {

@@ -72,7 +72,7 @@ final class LocalGroup implements AutoCloseable {
     return switch (operation) {
       case WRITE_BODY ->
           bodies
-              .receiveFile(BodyId.parseName(argument).orElseThrow(), request)
+              .receiveFile(parseBodyId(argument), request)
               .compose(unused -> request.response().end());
       case READ_BODY ->
           request
@@ -80,13 +80,19 @@ final class LocalGroup implements AutoCloseable {
               .compose(
                   content ->
                       bodies.sendLocalRange(
-                          Codec.decodeBuffer(content, BodyRange.class), request.response()));
+                          Codec.decodeRequest(content.getBytes(), BodyRange.class),
+                          request.response()));
       default ->
           request
               .body()
               .compose(content -> serveCall(operation, content))
               .compose(request.response()::end);
     };
+  }
+
+  private static BodyId parseBodyId(String name) {
+    return BodyId.parseName(name)
+        .orElseThrow(() -> Failures.createInvalidMessage("'" + name + "' is not a body id"));
   }
 
   /**
@@ -108,7 +114,7 @@ final class LocalGroup implements AutoCloseable {
                 return Buffer.buffer();
               },
               false);
-      case READ_KEYS -> readKeys(Codec.decodeBuffer(content, ReadRequest.class));
+      case READ_KEYS -> readKeys(Codec.decodeRequest(content.getBytes(), ReadRequest.class));
       case WRITE_KEYS ->
           Future.fromCompletionStage(writeKeys(content.getBytes()), context).map(Buffer::buffer);
       default ->
@@ -122,7 +128,7 @@ final class LocalGroup implements AutoCloseable {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
     // A committed entry that cannot be applied would stop every replica for ever.
-    WriteBatch batch = Codec.decodeBytes(content, WriteBatch.class);
+    WriteBatch batch = Codec.decodeRequest(content, WriteBatch.class);
     batch.requireValid();
     try {
       environment.directory().requireSpace(0);

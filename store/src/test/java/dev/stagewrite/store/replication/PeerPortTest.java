@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends each invalid request to both peer ports of every node, and then reads a stored value. */
 class PeerPortTest {
-  private static final int NODE_COUNT = 3;
+  private static final int STORE_COUNT = 3;
   private static final byte[] VALUE = TestCluster.createValue(1, 200_000);
   private static TestCluster cluster;
   private static Vertx vertx;
@@ -41,7 +41,7 @@ class PeerPortTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path root) throws IOException {
-    cluster = new TestCluster(root, NODE_COUNT);
+    cluster = new TestCluster(root, STORE_COUNT);
     cluster.startAll();
     key = cluster.createKeys("key").get(0);
     cluster.putValue(0, key, VALUE);
@@ -62,7 +62,7 @@ class PeerPortTest {
   @AfterEach
   void assertStoreIsIntact() throws IOException {
     waitForOneFileOnEachNode();
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < STORE_COUNT; node++) {
       assertThat(cluster.getValue(node, key)).isEqualTo(VALUE);
       cluster.putValue(node, cluster.createKeys("inline").get(0), new byte[] {1});
     }
@@ -98,11 +98,12 @@ class PeerPortTest {
         "READ_BODY"
       })
   void refusesEmptyAndMalformedMessages(Operation operation) {
-    for (byte[] content : List.of(new byte[0], new byte[] {-1})) {
-      assertRefused(
-          "(400|503) .+",
-          request -> request.setURI("/" + operation + "/0/").end(Buffer.buffer(content)));
-    }
+    String path = "/" + operation + "/0/";
+    assertRefused(
+        "400 cannot decode the message: .+",
+        request -> request.setURI(path).end(Buffer.buffer(new byte[] {-1})));
+    // An empty protobuf message is well-formed, so Ratis refuses it.
+    assertRefused("(400|503) .+", request -> request.setURI(path).end(Buffer.buffer()));
   }
 
   @Test
@@ -117,7 +118,7 @@ class PeerPortTest {
   @CsvSource({"129, keyCount=129", "2000000, Token count"})
   void refusesAReadOfTooManyKeys(int keyCount, String expectedCause) {
     Buffer content = Codec.encodeBuffer(Map.of("keys", Collections.nCopies(keyCount, "")));
-    assertRefused("503 .*" + expectedCause + ".*", request -> request.end(content));
+    assertRefused("400 .*" + expectedCause + ".*", request -> request.end(content));
   }
 
   @Test
@@ -127,6 +128,12 @@ class PeerPortTest {
     assertRefused(
         "503 .* is already stored",
         request -> request.setURI("/WRITE_BODY/0/" + file.getFileName()).end(content));
+  }
+
+  @Test
+  void refusesMalformedBodyId() {
+    assertRefused(
+        "400 .*'1-2' is not a body id", request -> request.setURI("/WRITE_BODY/0/1-2").end());
   }
 
   @Test
@@ -142,7 +149,7 @@ class PeerPortTest {
   private static void assertRefused(
       String expected, Function<HttpClientRequest, Future<Void>> sendRequest) {
     for (PeerClient client : clients) {
-      for (int node = 0; node < NODE_COUNT; node++) {
+      for (int node = 0; node < STORE_COUNT; node++) {
         HttpClientRequest request = client.openRequest(node, Operation.READ_KEYS, 0, "").await();
         Future<String> refusal =
             request
@@ -161,7 +168,7 @@ class PeerPortTest {
     TestCluster.waitUntil(
         "each node has one complete body and no partial one",
         () ->
-            IntStream.range(0, NODE_COUNT)
+            IntStream.range(0, STORE_COUNT)
                 .mapToObj(cluster::listBodyFiles)
                 .allMatch(
                     files -> files.size() == 1 && files.get(0).getParent().endsWith("bodies")));
