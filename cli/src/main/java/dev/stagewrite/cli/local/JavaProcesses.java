@@ -32,6 +32,7 @@ public final class JavaProcesses {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(JvmOptions.NATIVE_ACCESS);
     command.addAll(jvmOptions);
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> INHERITED_OPTION_PREFIXES.stream().anyMatch(option::startsWith))

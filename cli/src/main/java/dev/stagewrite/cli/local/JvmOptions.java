@@ -21,5 +21,14 @@ public final class JvmOptions {
   /** A client that submits a job and waits has no use for the optimizing compiler. */
   public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");
 
+  /**
+   * Permits the native libraries and the {@code Unsafe} calls about which JDK 24 and later warn.
+   * JDK 17 refuses the second option.
+   */
+  public static final List<String> NATIVE_ACCESS =
+      Runtime.version().feature() >= 24
+          ? List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow")
+          : List.of();
+
   private JvmOptions() {}
 }

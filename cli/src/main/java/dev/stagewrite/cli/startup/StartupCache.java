@@ -93,7 +93,8 @@ public final class StartupCache {
     Files.move(
         Files.write(
             file.resolveSibling("arguments.tmp"),
-            Stream.concat(classOptions.stream(), tuningOptions.stream())
+            Stream.of(classOptions, JvmOptions.NATIVE_ACCESS, tuningOptions)
+                .flatMap(List::stream)
                 .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
                 .toList()),
         file,
