@@ -33,7 +33,8 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Examples:",
-      "  stagewrite job open --sql-file q.sql --input events=s3://warehouse/events --table s3://warehouse/invoices",
+      "  stagewrite job open --sql-file q.sql --input events=s3://warehouse/events \\",
+      "    --table s3://warehouse/invoices",
       "  stagewrite job open --batch-count 8 --schema-from part-0.parquet --table s3://warehouse/invoices"
     })
 final class OpenCommand implements Callable<Integer> {

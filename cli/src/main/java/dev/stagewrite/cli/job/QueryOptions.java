@@ -82,7 +82,7 @@ public final class QueryOptions {
   @Option(
       names = "--target-file-size",
       paramLabel = "SIZE",
-      description = "The size at which a batch starts another data file.")
+      description = "The size at which a batch starts another data file (default 128MiB).")
   private @Nullable String targetFileSize;
 
   @Option(

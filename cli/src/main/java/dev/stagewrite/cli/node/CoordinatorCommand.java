@@ -33,8 +33,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--state",
       paramLabel = "LOCATION",
-      description =
-          "Where the lease and the job registry are kept (default s3://warehouse/_cluster).")
+      description = "Holds the lease and the job registry (default s3://warehouse/_cluster).")
   private String state = "s3://warehouse/_cluster";
 
   @Option(

@@ -25,24 +25,34 @@ import picocli.CommandLine.Option;
       "    --peers store0:9100,store1:9100,store2:9100 --node-index 0"
     })
 public final class StoreCommand implements Callable<Integer> {
-  @Option(names = "--directory", required = true, description = "The data directory.")
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "The data directory.")
   private Path directory;
 
-  @Option(names = "--host", description = "The address to bind (default 127.0.0.1).")
+  @Option(
+      names = "--host",
+      paramLabel = "ADDRESS",
+      description = "The address to bind (default 127.0.0.1).")
   private String host = "127.0.0.1";
 
-  @Option(names = "--port", description = "The S3 port (default 9000).")
+  @Option(names = "--port", paramLabel = "PORT", description = "The S3 port (default 9000).")
   private int port = 9000;
 
   @Option(
       names = "--peers",
       split = ",",
-      paramLabel = "<host:port>",
+      paramLabel = "HOST:PORT",
       description =
           "All nodes, in the same order on each: one, or at least three. A node uses its port and the next one.")
   private List<String> peers = List.of();
 
-  @Option(names = "--node-index", description = "The index of this node in --peers, from 0.")
+  @Option(
+      names = "--node-index",
+      paramLabel = "I",
+      description = "The index of this node in --peers, from 0.")
   private @Nullable Integer nodeIndex;
 
   @Override
