@@ -4,6 +4,7 @@ import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +82,44 @@ final class StoreAndCatalogTest {
           spark, "TIMESTAMP AS OF timestamp_micros(" + snapshots.get(1).getLong(1) + ")", 200);
       assertThat(spark.sql("SHOW TABLES IN stagewrite.billing").first().getString(1))
           .isEqualTo("invoices");
+    }
+  }
+
+  @Test
+  void refusesWriteThatReadsAnOutdatedVersionOfItsTable() throws Exception {
+    try (SparkSession spark = createSession()) {
+      // Iceberg's default, with which a session keeps the version that it loaded first.
+      spark.conf().set("spark.sql.catalog.stagewrite.cache-enabled", "true");
+      spark.conf().set("spark.sql.catalog.stagewrite.cache.expiration-interval-ms", "-1");
+      String name = "stagewrite.billing.invoices";
+      createWriter(HaltingDriver.createRows(spark, 0, 10), "append").save(TABLE);
+      Dataset<Row> outdatedRows = spark.table(name);
+      Dataset<Row> cachedRows = outdatedRows.where("id > 0").cache();
+      assertThat(cachedRows.count()).isEqualTo(9);
+      long firstSnapshotId = spark.table(name + ".snapshots").first().getAs("snapshot_id");
+      createWriter(HaltingDriver.createRows(spark, 10, 20), "append").save(TABLE);
+
+      Dataset<Row> absentRows =
+          HaltingDriver.createRows(spark, 0, 20).where("id > (SELECT max(id) FROM " + name + ")");
+      for (DataFrameWriter<Row> writer :
+          List.of(
+              createWriter(outdatedRows, "overwrite"),
+              createWriter(cachedRows, "overwrite"),
+              createWriter(absentRows, "append"))) {
+        assertThatThrownBy(() -> writer.save(TABLE))
+            .hasMessageContaining("reads snapshots [" + firstSnapshotId);
+      }
+
+      spark.sql("REFRESH TABLE " + name);
+      createWriter(spark.table(name), "overwrite").save(TABLE);
+      spark.sql("REFRESH TABLE " + name);
+      assertRows(spark, "", 20);
+
+      createWriter(
+              spark.sql("SELECT * FROM " + name + " VERSION AS OF " + firstSnapshotId), "overwrite")
+          .save(TABLE);
+      spark.sql("REFRESH TABLE " + name);
+      assertRows(spark, "", 10);
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.stagewrite.spark;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
@@ -9,6 +11,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,13 +21,36 @@ import org.apache.spark.sql.types.StructType;
  * What one write asks of the table.
  *
  * @param initialHead the table's head before the query started
+ * @param scannedSnapshotIds the snapshots of the table that the query itself reads
  */
 record JobRequest(
     Table table,
     WriteOptions options,
     WriteMode mode,
     StructType schema,
-    Optional<TableHead> initialHead) {
+    Optional<TableHead> initialHead,
+    List<String> scannedSnapshotIds) {
+  /**
+   * Returns a copy that knows the query's scans of the table. Throws CONFLICT if one of them is out
+   * of date, unless the user declared a base version.
+   */
+  JobRequest withScans(List<String> snapshotIds) {
+    if (options.baseVersion() == null && initialHead.isPresent()) {
+      String currentId = Long.toString(initialHead.get().metadata().currentSnapshot().snapshotId());
+      if (!snapshotIds.stream().allMatch(currentId::equals)) {
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT,
+            "Job '%s' refused: its query reads snapshots %s of table %s, but the current snapshot is %s. Nothing was published; run REFRESH TABLE and read the table again, or set base-version=%d to accept the changes",
+            options.jobId(),
+            snapshotIds,
+            table.getLocation(),
+            currentId,
+            getBaseVersion());
+      }
+    }
+    return new JobRequest(table, options, mode, schema, initialHead, snapshotIds);
+  }
+
   /**
    * Returns the version on which the job commits. The plan's may be later, since it is written
    * after the shuffle stages.
@@ -62,7 +88,8 @@ record JobRequest(
                 new JobDefinition(
                     mode,
                     assignDefinition(head),
-                    /* readsTable= */ options.baseVersion() != null,
+                    /* readsTable= */ options.baseVersion() != null
+                        || !scannedSnapshotIds.isEmpty(),
                     /* isDeterministic= */ false,
                     0,
                     Json.MAPPER.createObjectNode().put("type", "spark"),

@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -93,7 +94,7 @@ final class TargetTable implements SupportsWrite {
 
       @Override
       public Write build() {
-        return createWrite(new JobRequest(table, options, mode, info.schema(), head));
+        return createWrite(new JobRequest(table, options, mode, info.schema(), head, List.of()));
       }
     };
   }
@@ -133,7 +134,9 @@ final class TargetTable implements SupportsWrite {
     return new Write() {
       @Override
       public BatchWrite toBatch() {
-        return new JobWrite(request, StageAttemptGuard.protectSession(SQLConf.get()));
+        return new JobWrite(
+            request.withScans(QuerySources.listSnapshotIds(options.location())),
+            StageAttemptGuard.protectSession(SQLConf.get()));
       }
     };
   }

@@ -1,0 +1,48 @@
+package dev.stagewrite.spark;
+
+import dev.stagewrite.core.storage.Location;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Finds the scans of one table, through Iceberg's Spark runtime, in the running query. */
+final class QuerySources {
+  private QuerySources() {}
+
+  /**
+   * Returns the snapshot id that was current when each scan loaded {@code table}. Must run on the
+   * query's thread. A scan behind an RDD or a checkpoint is not part of the plan.
+   */
+  static List<String> listSnapshotIds(Location table) {
+    String executionId =
+        SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+    LogicalPlan plan = SQLExecution.getQueryExecution(Long.parseLong(executionId)).optimizedPlan();
+    return findRelations(plan)
+        .map(relation -> relation.table().properties())
+        .filter(properties -> table.uri().equals(properties.get("location")))
+        .flatMap(properties -> Stream.ofNullable(properties.get("current-snapshot-id")))
+        .toList();
+  }
+
+  private static Stream<DataSourceV2Relation> findRelations(LogicalPlan plan) {
+    if (plan instanceof DataSourceV2Relation relation) {
+      return Stream.of(relation);
+    }
+    if (plan instanceof DataSourceV2ScanRelation scan) {
+      return Stream.of(scan.relation());
+    }
+    if (plan instanceof InMemoryRelation cached) {
+      return findRelations(cached.cacheBuilder().logicalPlan());
+    }
+    return Stream.concat(
+            CollectionConverters.asJava(plan.children()).stream(),
+            CollectionConverters.asJava(plan.subqueries()).stream())
+        .flatMap(QuerySources::findRelations);
+  }
+}
