@@ -87,8 +87,8 @@ final class FilterExtractor {
     }
     List<String> values = new ArrayList<>();
     if (operands.size() > 1) {
-      Optional<String> columnType = renderType(operands.get(0).path("return_type"));
-      Optional<String> constants = renderExpressions(operands.subList(1, operands.size()));
+      Optional<String> columnType = formatType(operands.get(0).path("return_type"));
+      Optional<String> constants = formatExpressions(operands.subList(1, operands.size()));
       if (columnType.isEmpty() || constants.isEmpty()) {
         return;
       }
@@ -107,10 +107,10 @@ final class FilterExtractor {
     origin.scanFilters().add(new InputFilter(origin.column(), operator, values));
   }
 
-  private static Optional<String> renderExpressions(List<JsonNode> expressions) {
+  private static Optional<String> formatExpressions(List<JsonNode> expressions) {
     StringJoiner texts = new StringJoiner(", ");
     for (JsonNode expression : expressions) {
-      Optional<String> text = renderExpression(expression);
+      Optional<String> text = formatExpression(expression);
       if (text.isEmpty()) {
         return text;
       }
@@ -120,18 +120,18 @@ final class FilterExtractor {
   }
 
   /** Returns the SQL of a constant expression. */
-  private static Optional<String> renderExpression(JsonNode expression) {
+  private static Optional<String> formatExpression(JsonNode expression) {
     if (PlanJson.getType(expression).equals("VALUE_CONSTANT")) {
       JsonNode constant = expression.path("value");
-      return renderType(constant.path("type"))
+      return formatType(constant.path("type"))
           .flatMap(
-              type -> renderValue(constant).map(value -> "CAST(" + value + " AS " + type + ")"));
+              type -> formatValue(constant).map(value -> "CAST(" + value + " AS " + type + ")"));
     }
     String name = PlanJson.getFunctionName(expression);
     Optional<String> arguments =
-        renderExpressions(PlanJson.listElements(expression.path("children")));
+        formatExpressions(PlanJson.listElements(expression.path("children")));
     if (PlanJson.getType(expression).equals("OPERATOR_CAST")) {
-      return renderType(expression.path("return_type"))
+      return formatType(expression.path("return_type"))
           .flatMap(type -> arguments.map(value -> "CAST(" + value + " AS " + type + ")"));
     }
     return FOLDED_FUNCTIONS.contains(name)
@@ -139,7 +139,7 @@ final class FilterExtractor {
         : Optional.empty();
   }
 
-  private static Optional<String> renderValue(JsonNode constant) {
+  private static Optional<String> formatValue(JsonNode constant) {
     JsonNode value = constant.path("value");
     String typeId = constant.path("type").path("id").asText();
     if (typeId.equals("INTERVAL") && value.isObject()) {
@@ -168,7 +168,7 @@ final class FilterExtractor {
         });
   }
 
-  private static Optional<String> renderType(JsonNode type) {
+  private static Optional<String> formatType(JsonNode type) {
     String typeId = type.path("id").asText();
     JsonNode details = type.path("type_info");
     if (typeId.equals("DECIMAL")) {

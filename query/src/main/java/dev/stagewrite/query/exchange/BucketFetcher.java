@@ -52,7 +52,7 @@ public final class BucketFetcher {
 
   /**
    * Returns the rows of a bucket in input order, with the columns that {@link
-   * Exchange#renderSelect} converts. {@code checkCancellation} runs before each request and may
+   * Exchange#formatSelect} converts. {@code checkCancellation} runs before each request and may
    * throw.
    */
   public FetchedInput fetchBucket(Exchange exchange, int bucket, Runnable checkCancellation) {

@@ -49,7 +49,7 @@ public record Exchange(
   /**
    * Returns an item of a SELECT list that gives {@code source} the name and type of {@code target}.
    */
-  static String renderConversion(Column source, Column target) {
+  static String formatConversion(Column source, Column target) {
     return "CAST(%s AS %s) AS %s"
         .formatted(
             Sql.quoteIdentifier(source.name()), target.type(), Sql.quoteIdentifier(target.name()));
@@ -59,9 +59,9 @@ public record Exchange(
    * Returns a query that gives the stored columns of {@code storedSql} the names and types of the
    * input.
    */
-  public String renderSelect(String storedSql) {
+  public String formatSelect(String storedSql) {
     return columns.stream()
-        .map(column -> renderConversion(toStoredColumn(column), column))
+        .map(column -> formatConversion(toStoredColumn(column), column))
         .collect(Collectors.joining(", ", "SELECT ", " FROM (" + storedSql + ")"));
   }
 }

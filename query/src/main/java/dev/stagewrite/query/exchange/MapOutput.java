@@ -72,13 +72,13 @@ public final class MapOutput implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     try {
-      String sql = renderQuery(exchange, input);
+      String sql = formatQuery(exchange, input);
       if (BucketEncoder.canEncode(exchange.columns())) {
         try (ResultStream rows =
             new ResultStream(
                 engine,
                 exchange.bucketCount() * exchange.columns().size() > MAXIMUM_OPEN_COLUMN_COUNT
-                    ? renderSort(sql)
+                    ? formatSort(sql)
                     : sql)) {
           BucketEncoder.encodeBuckets(
               rows,
@@ -114,10 +114,10 @@ public final class MapOutput implements AutoCloseable {
     }
   }
 
-  private static String renderQuery(Exchange exchange, PinnedInput input) {
+  private static String formatQuery(Exchange exchange, PinnedInput input) {
     StringJoiner columns = new StringJoiner(", ");
     for (Column column : exchange.columns()) {
-      columns.add(Exchange.renderConversion(column, exchange.toStoredColumn(column)));
+      columns.add(Exchange.formatConversion(column, exchange.toStoredColumn(column)));
     }
     // DuckDB's hash tables use the low and high bits of the same hash, so the bucket comes from a
     // second hash.
@@ -129,17 +129,17 @@ public final class MapOutput implements AutoCloseable {
                 .collect(Collectors.joining(", ")),
             exchange.bucketCount(),
             Sql.quoteIdentifier(input.name()),
-            renderCondition(input));
+            formatCondition(input));
   }
 
   /** Returns a stable sort by bucket, which DuckDB can spill. */
-  private static String renderSort(String sql) {
+  private static String formatSort(String sql) {
     return "SELECT * EXCLUDE (sort_key) FROM (SELECT *, (bucket::BIGINT << 48) + row_number() OVER () AS sort_key FROM ("
         + sql
         + ")) ORDER BY sort_key";
   }
 
-  private static String renderCondition(PinnedInput input) {
+  private static String formatCondition(PinnedInput input) {
     StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
     for (Column column : input.columns()) {
       for (InputFilter filter :

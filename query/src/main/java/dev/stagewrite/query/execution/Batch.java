@@ -6,24 +6,16 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.exchange.MapOutput;
 import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.FirstRankWindow;
-import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.input.scan.FunctionScan;
-import dev.stagewrite.query.input.scan.OutrankedRows;
-import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
-import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,18 +33,6 @@ public final class Batch implements AutoCloseable {
 
   /** The buffers of a tiny file take several times its size. */
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
-
-  /** Below this size, planning the query costs about as much as running it. */
-  private static final long SMALL_INPUT_BYTES = 1_000_000;
-
-  /** The input on which filtering in the scan function saves about what compiling it costs. */
-  private static final long BREAK_EVEN_BYTES = 1_500_000_000;
-
-  /** The row count from which keeping short IN lists is worth a look at the plan. */
-  private static final long IN_LIST_ROW_COUNT = 10_000;
-
-  /** The input of all batches that this process has computed. */
-  private static final AtomicLong PROCESS_INPUT_BYTES = new AtomicLong();
 
   private final BatchRunner runner;
   private final QueryPlan plan;
@@ -160,83 +140,11 @@ public final class Batch implements AutoCloseable {
   }
 
   private void runQuery(BatchEngine engine) {
-    PinnedInput splitInput = plan.splitInput();
-    if (splitInput == null) {
-      computeOutput(engine);
-      return;
-    }
-    FunctionScan scan = chooseFunctionScan(splitInput).orElse(null);
-    if (scan == null) {
-      engine.replaceView(formatView(splitInput, requireNonNull(fetchedFiles).getSelectSql()));
+    if (fetchedFiles == null) {
       computeOutput(engine);
     } else {
-      List<RowFilter> filters = scan.filters();
-      skipOutrankedRows(scan);
-      engine.runWithScan(
-          formatView(splitInput, scan.selectSql()),
-          scan.file(),
-          filters,
-          () -> {
-            if (scan.file().getRowCount() >= IN_LIST_ROW_COUNT
-                && filters.stream().anyMatch(filter -> filter.operator() == Operator.IN)) {
-              engine.keepShortInLists(plan.sql());
-            }
-            computeOutput(engine);
-          });
-    }
-  }
-
-  /**
-   * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
-   * so small that sharing a prepared query matters. It first costs seconds of JIT compilation,
-   * which a process with little work does not recover.
-   */
-  private Optional<FunctionScan> chooseFunctionScan(PinnedInput splitInput) {
-    List<RowFilter> keyFilters = new ArrayList<>();
-    splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
-    boolean isLarge = sourceExchange != null || getInputSizeBytes() > SMALL_INPUT_BYTES;
-    long sizeBytes = getInputSizeBytes();
-    int batchCount = runner.getJob().getPlan().batchCount();
-    long workBytes = PROCESS_INPUT_BYTES.getAndAdd(sizeBytes) + sizeBytes * batchCount;
-    boolean needsFilter = isLarge && plan.firstRankWindow() == null;
-    return fetchedFiles == null || batchCount == 1 || (needsFilter && workBytes < BREAK_EVEN_BYTES)
-        ? Optional.empty()
-        : FunctionScan.findScan(fetchedFiles, keyFilters, needsFilter);
-  }
-
-  private void skipOutrankedRows(FunctionScan scan) {
-    FirstRankWindow window = plan.firstRankWindow();
-    if (window != null) {
-      OutrankedRows.skipRows(
-          scan.file(),
-          sourceExchange == null ? window : window.renameColumns(sourceExchange::toStoredName));
-    }
-  }
-
-  private String formatView(PinnedInput splitInput, String fetchedSql) {
-    String rowsSql = sourceExchange == null ? fetchedSql : sourceExchange.renderSelect(fetchedSql);
-    KeyRange keyRange = input.keyRange();
-    return InputViews.formatView(
-        splitInput,
-        plan.getColumnsRead(splitInput),
-        keyRange == null ? rowsSql : "FROM (" + rowsSql + ") WHERE " + keyRange.renderCondition());
-  }
-
-  /** Adds the bounds of the key range if it is one of {@code column}. NULL is left to the view. */
-  private void addKeyFilters(Column column, List<RowFilter> filters) {
-    KeyRange keyRange = input.keyRange();
-    if (keyRange == null || !keyRange.column().equals(column.name())) {
-      return;
-    }
-    if (keyRange.lowerBound() != null) {
-      filters.add(
-          new RowFilter(
-              column, Operator.GE, List.of(BigDecimal.valueOf(keyRange.lowerBound())), true));
-    }
-    if (keyRange.upperBound() != null) {
-      filters.add(
-          new RowFilter(
-              column, Operator.LT, List.of(BigDecimal.valueOf(keyRange.upperBound())), true));
+      new SplitInputView(plan, input, sourceExchange, fetchedFiles)
+          .runWithView(engine, runner.getJob().getPlan().batchCount(), () -> computeOutput(engine));
     }
   }
 

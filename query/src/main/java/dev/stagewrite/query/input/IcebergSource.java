@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -37,15 +36,12 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.ByteBuffers;
@@ -249,7 +245,10 @@ public final class IcebergSource implements InputSource {
         columns,
         files,
         filters,
-        FieldMapping.of(schema, readNameMapping(), findNestedPartitionIds(specs.values())));
+        FieldMapping.of(
+            schema,
+            IcebergNameMapping.readColumnIds(metadata, schema),
+            findNestedPartitionIds(specs.values())));
   }
 
   private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {
@@ -340,47 +339,5 @@ public final class IcebergSource implements InputSource {
       return HexFormat.of().withPrefix("\\x").formatHex(ByteBuffers.toByteArray(buffer));
     }
     return value == null ? null : Transforms.identity().toHumanString(type, value);
-  }
-
-  private Map<String, Integer> readNameMapping() {
-    Map<String, Integer> idsByName = new TreeMap<>();
-    String json = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    for (MappedField field :
-        json == null
-            ? List.<MappedField>of()
-            : NameMappingParser.fromJson(json).asMappedFields().fields()) {
-      if (field.id() != null) {
-        boolean hasChanged =
-            metadata.schemas().stream()
-                        .map(version -> version.findType(field.id()))
-                        .filter(type -> type != null && type.isNestedType())
-                        .distinct()
-                        .count()
-                    > 1
-                || hasNestedAliases(field);
-        field
-            .names()
-            .forEach(
-                alias ->
-                    idsByName.put(alias, hasChanged ? FieldMapping.UNMATCHABLE_ID : field.id()));
-      }
-    }
-    return idsByName;
-  }
-
-  /** Returns whether the mapping of a column names a nested field otherwise than the schema. */
-  private boolean hasNestedAliases(MappedField column) {
-    Type type = schema.findType(column.id());
-    if (type == null || type.isPrimitiveType() || column.nestedMapping() == null) {
-      return false;
-    }
-    return type.asNestedType().fields().stream()
-        .anyMatch(
-            field -> {
-              MappedField mapped = column.nestedMapping().field(field.fieldId());
-              return mapped == null
-                  || (type.isStructType() && !mapped.names().equals(Set.of(field.name())))
-                  || hasNestedAliases(mapped);
-            });
   }
 }

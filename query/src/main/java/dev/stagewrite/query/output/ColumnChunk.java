@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +38,7 @@ final class ColumnChunk {
   private final boolean isIntermediate;
   private final ColumnStatistics statistics;
   private final List<ByteBuffer> buffers = new ArrayList<>();
-  private final Map<Encoding, Integer> pageCounts = new java.util.EnumMap<>(Encoding.class);
+  private final Map<Encoding, Integer> pageCounts = new EnumMap<>(Encoding.class);
   private long uncompressedSizeBytes;
   private long dictionarySizeBytes;
   private PageScratch.Effort effort = PageScratch.Effort.MATCHES;
@@ -134,7 +136,7 @@ final class ColumnChunk {
 
   /** Returns the footer's description of this chunk, which starts at {@code offset} in the file. */
   ColumnMetaData toMetadata(long offset) {
-    Set<Encoding> encodings = java.util.EnumSet.of(Encoding.RLE);
+    Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     encodings.addAll(pageCounts.keySet());
     ColumnMetaData metadata =
         new ColumnMetaData(

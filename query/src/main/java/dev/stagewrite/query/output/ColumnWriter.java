@@ -7,8 +7,8 @@ import org.apache.iceberg.types.Type;
 import org.apache.parquet.format.Encoding;
 
 /**
- * Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until that
- * stops paying.
+ * Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until a page
+ * has too many new values.
  */
 final class ColumnWriter {
   private static final int PAGE_ENTRY_COUNT = 14_336;

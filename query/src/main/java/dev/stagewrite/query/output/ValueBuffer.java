@@ -1,5 +1,7 @@
 package dev.stagewrite.query.output;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
 import dev.stagewrite.query.engine.NativeFunction;
 import java.util.Arrays;
 
@@ -9,8 +11,6 @@ import java.util.Arrays;
  * zeros, or else a 4-byte prefix and the offset of the whole string in an external array.
  */
 final class ValueBuffer {
-  static final int MAXIMUM_INLINE_BYTES = 12;
-
   private final int wordsPerValue;
   private final ByteSink external = new ByteSink();
   private long[] words = new long[0];

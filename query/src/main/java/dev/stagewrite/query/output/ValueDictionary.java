@@ -1,5 +1,7 @@
 package dev.stagewrite.query.output;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
 /** Numbers distinct values in order of first appearance. A hash table with linear probing. */
 final class ValueDictionary {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -85,7 +87,7 @@ final class ValueDictionary {
     for (int index = start; index < count; index++) {
       long first = words[2 * index];
       long second = words[2 * index + 1];
-      boolean isInline = (int) first <= ValueBuffer.MAXIMUM_INLINE_BYTES;
+      boolean isInline = (int) first <= MAXIMUM_INLINE_BYTES;
       int id = table[hashString(first, second) & mask] - 1;
       if (!isInline || id < 0 || known[2 * id] != first || known[2 * id + 1] != second) {
         return index;
@@ -112,7 +114,7 @@ final class ValueDictionary {
       return words[index] == known[id];
     }
     return words[2 * index] == known[2 * id]
-        && (source.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES
+        && (source.getLength(index) <= MAXIMUM_INLINE_BYTES
             ? words[2 * index + 1] == known[2 * id + 1]
             : source.isExternalEqual(index, values, id));
   }
@@ -145,7 +147,7 @@ final class ValueDictionary {
     if (!buffer.isBinary()) {
       return hashNumber(words[index]);
     }
-    boolean isInline = buffer.getLength(index) <= ValueBuffer.MAXIMUM_INLINE_BYTES;
+    boolean isInline = buffer.getLength(index) <= MAXIMUM_INLINE_BYTES;
     return hashString(
         words[2 * index], isInline ? words[2 * index + 1] : buffer.hashExternal(index));
   }

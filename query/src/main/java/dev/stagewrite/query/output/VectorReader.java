@@ -1,5 +1,6 @@
 package dev.stagewrite.query.output;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
@@ -86,7 +87,7 @@ final class VectorReader {
     for (int index = 0; index < count; index++) {
       long length = Integer.toUnsignedLong(strings.getInt(16 * index));
       // Masks, because branches on the length and on NULL are often mispredicted.
-      length &= (ValueBuffer.MAXIMUM_INLINE_BYTES - length) >> 63;
+      length &= (MAXIMUM_INLINE_BYTES - length) >> 63;
       if (validity != null) {
         length &= -(validity[index >>> 6] >>> index & 1);
       }

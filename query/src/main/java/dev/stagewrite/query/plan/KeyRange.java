@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyRange(String column, @Nullable Long lowerBound, @Nullable Long upperBound) {
   /** Returns a SQL condition that is true for the rows in the range. */
-  public String renderCondition() {
+  public String formatCondition() {
     String key = Sql.quoteIdentifier(column);
     String upperCondition = upperBound == null ? "true" : key + " < " + upperBound;
     return lowerBound == null

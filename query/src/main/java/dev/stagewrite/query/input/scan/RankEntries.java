@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -133,7 +135,7 @@ final class RankEntries {
   /** Stores the bytes of a string after its first four, padded with zeros. */
   private void encodeSuffix(Values values, int index, int target, int wordCount) {
     int length = values.getLength(index);
-    boolean isInline = length <= Values.MAXIMUM_INLINE_BYTES;
+    boolean isInline = length <= MAXIMUM_INLINE_BYTES;
     Arrays.fill(words, target + (isInline ? 2 : 1), target + wordCount, 0);
     if (!isInline) {
       byte[] bytes = new byte[8 * wordCount + Integer.BYTES];

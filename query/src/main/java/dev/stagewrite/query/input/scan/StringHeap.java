@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.query.engine.NativeFunction;
@@ -57,7 +58,7 @@ final class StringHeap {
 
   /** Returns 0 only for the two words of an inline ASCII string. */
   private static long getSpecialBits(long first, long second) {
-    return ((first | second) & HIGH_BITS) | ((Values.MAXIMUM_INLINE_BYTES - (int) first) >>> 31);
+    return ((first | second) & HIGH_BITS) | ((MAXIMUM_INLINE_BYTES - (int) first) >>> 31);
   }
 
   /**
@@ -78,7 +79,7 @@ final class StringHeap {
         offsetsByIndex[index] = copyString(values, index);
       }
       int row = firstRow + positions[special];
-      if ((int) words[2 * row] > Values.MAXIMUM_INLINE_BYTES) {
+      if ((int) words[2 * row] > MAXIMUM_INLINE_BYTES) {
         words[2 * row + 1] = offsetsByIndex[index];
         externalRows[externalCount++] = row;
       }

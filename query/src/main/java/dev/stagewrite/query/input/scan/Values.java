@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
 /**
  * The non-null values of a block, or a dictionary. A number takes one word, and a wide decimal two.
  * A string takes two in DuckDB's layout: a 4-byte length, then up to 12 bytes padded with zeros, or
@@ -8,8 +10,6 @@ package dev.stagewrite.query.input.scan;
  * <p>The index {@link #getCount} stands for NULL. As a string it is empty.
  */
 final class Values {
-  static final int MAXIMUM_INLINE_BYTES = 12;
-
   private final int wordsPerValue;
   private long[] words = new long[0];
   private int count;

@@ -1,0 +1,133 @@
+package dev.stagewrite.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.exchange.Exchange;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.FirstRankWindow;
+import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.FunctionScan;
+import dev.stagewrite.query.input.scan.OutrankedRows;
+import dev.stagewrite.query.input.scan.RowFilter;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.QueryPlan;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the reader of one batch's rows of the split input, and makes them visible to the query.
+ */
+final class SplitInputView {
+  /** Below this size, planning the query costs about as much as running it. */
+  private static final long SMALL_INPUT_BYTES = 1_000_000;
+
+  /** The input on which filtering in the scan function saves about what compiling it costs. */
+  private static final long BREAK_EVEN_BYTES = 1_500_000_000;
+
+  /** The row count from which keeping short IN lists is worth a look at the plan. */
+  private static final long IN_LIST_ROW_COUNT = 10_000;
+
+  /** The input of all batches that this process has computed. */
+  private static final AtomicLong PROCESS_INPUT_BYTES = new AtomicLong();
+
+  private final QueryPlan plan;
+  private final PinnedInput splitInput;
+  private final BatchInput input;
+  private final @Nullable Exchange sourceExchange;
+  private final FetchedInput fetchedFiles;
+
+  /** {@code sourceExchange} is null unless {@code fetchedFiles} holds a reducer's bucket. */
+  SplitInputView(
+      QueryPlan plan,
+      BatchInput input,
+      @Nullable Exchange sourceExchange,
+      FetchedInput fetchedFiles) {
+    this.plan = plan;
+    this.splitInput = requireNonNull(plan.splitInput());
+    this.input = input;
+    this.sourceExchange = sourceExchange;
+    this.fetchedFiles = fetchedFiles;
+  }
+
+  /** Creates the view and runs {@code statements}. {@code batchCount} is that of the job. */
+  void runWithView(BatchEngine engine, int batchCount, Runnable statements) {
+    FunctionScan scan = chooseFunctionScan(batchCount).orElse(null);
+    if (scan == null) {
+      engine.replaceView(formatView(fetchedFiles.getSelectSql()));
+      statements.run();
+      return;
+    }
+    skipOutrankedRows(scan);
+    engine.runWithScan(
+        formatView(scan.selectSql()),
+        scan.file(),
+        scan.filters(),
+        () -> {
+          if (scan.file().getRowCount() >= IN_LIST_ROW_COUNT
+              && scan.filters().stream().anyMatch(filter -> filter.operator() == Operator.IN)) {
+            engine.keepShortInLists(plan.sql());
+          }
+          statements.run();
+        });
+  }
+
+  /**
+   * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
+   * so small that sharing a prepared query matters. It first costs seconds of JIT compilation,
+   * which a process with little work does not recover.
+   */
+  private Optional<FunctionScan> chooseFunctionScan(int batchCount) {
+    List<RowFilter> keyFilters = new ArrayList<>();
+    splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
+    long sizeBytes = input.sumSizeBytes();
+    boolean isLarge = sourceExchange != null || sizeBytes > SMALL_INPUT_BYTES;
+    long workBytes = PROCESS_INPUT_BYTES.getAndAdd(sizeBytes) + sizeBytes * batchCount;
+    boolean needsFilter = isLarge && plan.firstRankWindow() == null;
+    return batchCount == 1 || (needsFilter && workBytes < BREAK_EVEN_BYTES)
+        ? Optional.empty()
+        : FunctionScan.findScan(fetchedFiles, keyFilters, needsFilter);
+  }
+
+  private void skipOutrankedRows(FunctionScan scan) {
+    FirstRankWindow window = plan.firstRankWindow();
+    if (window != null) {
+      OutrankedRows.skipRows(
+          scan.file(),
+          sourceExchange == null ? window : window.renameColumns(sourceExchange::toStoredName));
+    }
+  }
+
+  private String formatView(String fetchedSql) {
+    String rowsSql = sourceExchange == null ? fetchedSql : sourceExchange.formatSelect(fetchedSql);
+    KeyRange keyRange = input.keyRange();
+    return InputViews.formatView(
+        splitInput,
+        plan.getColumnsRead(splitInput),
+        keyRange == null ? rowsSql : "FROM (" + rowsSql + ") WHERE " + keyRange.formatCondition());
+  }
+
+  /** Adds the bounds of the key range if it is one of {@code column}. NULL is left to the view. */
+  private void addKeyFilters(Column column, List<RowFilter> filters) {
+    KeyRange keyRange = input.keyRange();
+    if (keyRange == null || !keyRange.column().equals(column.name())) {
+      return;
+    }
+    if (keyRange.lowerBound() != null) {
+      filters.add(
+          new RowFilter(
+              column, Operator.GE, List.of(BigDecimal.valueOf(keyRange.lowerBound())), true));
+    }
+    if (keyRange.upperBound() != null) {
+      filters.add(
+          new RowFilter(
+              column, Operator.LT, List.of(BigDecimal.valueOf(keyRange.upperBound())), true));
+    }
+  }
+}
