@@ -1,6 +1,6 @@
 # The full-size run on separate machines
 
-The build was made just before the commit "Dump the class data archive from a class list" (`c7c1a43`), before the tuning in
+The first build was made just before the commit "Dump the class data archive from a class list" (`c7c1a43`), before the tuning in
 main-job-pipeline.md. The machines were AMD EPYC virtual machines with 4 GiB for each core, joined by tunnels that carry
 about 100 MB/s for each machine and use its CPU; the round trip was 2 ms or more. Their processors differ by up to a
 factor of 2. Each figure is one run unless several are listed.
@@ -74,15 +74,46 @@ machines differed, but the extra attempts are 16 to 41% of the batches where 4% 
 saturated store, perhaps misled by the small batches at the end of the job, is the next thing to examine.
 [store-scaling.md](store-scaling.md) continues from here.
 
+## The second 600-worker series
+
+Commit `a23f436`, with parallel listing, bounded file checks, the new speculation rule and requests routed to the store
+nodes that hold their keys. The machines, input and command were as in the first series, except for a coordinator heap of
+1 GB and a separate driver machine. Listings were 2 s stale and 50 ms slower, with pages of random size, 5% of them empty.
+The active coordinator had run one job of 5,000 batches; 592 of the workers were cold in the first run.
+
+| Run | Planning, s | Execution, s | Commit, ms | Extra attempts | Late zombie writes |
+|---|---|---|---|---|---|
+| No failure, first | 34.7 | 47.6 | 81 | 10,000 replays, 20 zombies, 1 speculative | 20 |
+| No failure, second | 29.7 | 41.3 (6,050 batches/s) | 68 | The same | 20 |
+| Failures | 24.8 | 50.6 | 77 | Under the successor: 4,328 replays and 20 zombies | 39, from both coordinators |
+
+In the third run, at about 139,000 staged batches, a store node and the active coordinator lost power and 60 workers got
+SIGKILL. The workers were restarted at once, and the other two after about 8 s. Staging stood still for about 5 s, and ran
+at three quarters of its rate for the next 8.
+
+All three versions have 250,000 files, 15,998,040 rows and the checksum `9269119599fed693`, which `verify --rerun` also
+computed from the input on one machine. 2,340 polls saw only whole versions, beside 23 `gc` runs.
+
+- **The commit fell from 600 to 820 ms to under 100.** My earlier explanation was half right: the file checks were the
+  cause, but as a backlog that grew throughout the job ([fast-commit.md](fast-commit.md)). Now 24 to 45 ms go to the
+  last manifests and the metadata, 9 to 17 to the intent and 13 to 22 to the pointer.
+- **The failures added 9.3 s** to the warm run, or 23% of this short execution. The same seconds would be 5% of a
+  3-minute job (extrapolated).
+- **Planning is still 25 to 35 s**, three times what `first-batch --prefix` predicts from a simulated store. It was not
+  profiled on these machines.
+- The rate did not rise, although a tiny batch now costs less CPU on one machine. What limits it here was not measured.
+
+The scaling series is continued in [store-scaling.md](store-scaling.md).
+
 ## 40 TB in an hour (extrapolated)
 
 The job needs 69 batches/s.
 
 | Resource | Derivation | Need |
 |---|---|---|
-| Scheduling and metadata | 5,900 batches/s were measured | 1 coordinator and a standby |
-| Workers, if the store keeps up | 0.31 batches/s for each core | 225 cores |
-| Workers, at the 64-worker rate | 0.08 batches/s for each core | 860 cores |
-| Store network, sent | 73 MB read twice and 35 MB written three times, for each batch | 17 GB/s: 175 nodes at 100 MB/s, or 15 at 10 Gbit/s, with no slack |
+| Scheduling and metadata | 6,050 batches/s were measured | 1 coordinator and a standby |
+| Workers | 0.38 batches/s for each core at 64 workers, replays included | 182 cores |
+| Store nodes like those measured | One node of 2 cores and 100 MB/s for each worker core | 182 nodes |
+| Store network | 73 MB read once and 35 MB written three times, for each batch | 9.9 GB/s sent and 7.2 GB/s received: 8 nodes at 10 Gbit/s, with no slack |
 | Store disks, written | Three copies of 35 MB for each batch | 7.2 GB/s: 36 disks at 200 MB/s |
 | Store space | Three copies of 40 TB and of two versions of 8.4 TB | 170 TB |

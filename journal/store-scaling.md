@@ -75,4 +75,14 @@ even without forwarding. The number of groups and their placement were not chang
 `stagewrite verify` read the last 64-worker version: 1,056,743,573 rows with the checksum `0e03c813ab332455`.
 `bin/benchmark expected-checksum --files 768` computed the same on one machine, from the generator, without the store.
 
-A repetition with the Java scan, whose workers ask more of the store, was planned, but the machines were not available.
+### The same with the Java scan
+
+Commit `66213bb`, with the same command and machine sizes. The two clusters ran at the same time, on separate machines.
+
+| Workers | Batches | First run, s | Warm runs, s | Planning, s | Commit, ms | Extra attempts | Batches/s for each worker |
+|---|---|---|---|---|---|---|---|
+| 8 | 96 | 43.4 | 31.6, 29.4, 29.5 | 0.3 to 0.5 | 54 to 69 | 4, all injected | 0.407 |
+| 64 | 768 | 44.7 | 33.4, 31.4, 31.3 | 0.5 to 0.8 | 48 to 54 | 31, all injected | 0.382 |
+
+The ratio of the medians is 94%; the extreme pairs give 88 and 101%. The last 8-worker version passed `verify --rerun`,
+and the last 64-worker version has the checksum above.
