@@ -36,6 +36,15 @@ public record ClusterAccess(List<URI> endpoints, String token, @Nullable Path tr
                 endpoints, readToken(variables), findFile(variables, "STAGEWRITE_TLS_CA")));
   }
 
+  /**
+   * Returns advice for a connection that {@code endpoint} accepted, and closed without an answer.
+   */
+  static String suggestScheme(URI endpoint) {
+    return endpoint.getScheme().equals("http")
+        ? "; if the coordinator has a TLS certificate, use https:// in STAGEWRITE_COORDINATORS"
+        : "; if the coordinator has no TLS certificate, use http:// in STAGEWRITE_COORDINATORS";
+  }
+
   static String readToken(Map<String, String> variables) {
     String token = variables.getOrDefault("STAGEWRITE_TOKEN", "");
     if (token.isEmpty()

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
@@ -107,9 +109,11 @@ public final class CoordinatorClient implements JobService {
       for (int offset = 0; offset < access.endpoints().size(); offset++) {
         int index = (firstIndex + offset) % access.endpoints().size();
         URI endpoint = access.endpoints().get(index);
+        boolean isConnected = false;
         try {
           HttpURLConnection connection =
               openConnection(endpoint.resolve("/api/v1/" + operation), timeout, processingTimeout);
+          isConnected = true;
           mayHaveBeenSent = true;
           byte[] response = exchangeBodies(connection, body);
           hasReachedCoordinator = true;
@@ -123,17 +127,12 @@ public final class CoordinatorClient implements JobService {
           hasStandbyAnswered = true;
           errors.add(endpoint + " is not active or cannot reach the store");
         } catch (IOException e) {
-          if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
-            throw new StagewriteException(
-                ErrorCode.INVALID_INPUT,
-                "The certificate of "
-                    + endpoint
-                    + " is not trusted; check STAGEWRITE_TLS_CA: "
-                    + e.getMessage(),
-                e);
-          }
+          checkCertificateTrusted(endpoint, e);
           hasTimedOut |= e instanceof SocketTimeoutException;
-          errors.add(endpoint + ": " + e);
+          boolean wasClosed =
+              e instanceof SSLException || (isConnected && e instanceof SocketException);
+          errors.add(
+              endpoint + ": " + e + (wasClosed ? ClusterAccess.suggestScheme(endpoint) : ""));
         }
       }
       if (System.nanoTime() - startNanos
@@ -151,6 +150,20 @@ public final class CoordinatorClient implements JobService {
                       MAXIMUM_REQUEST_TIMEOUT))
               : timeout;
       Sleeper.SYSTEM.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Throws if {@code failure} reports an untrusted certificate, which no retry corrects. */
+  private static void checkCertificateTrusted(URI endpoint, IOException failure) {
+    if (failure instanceof SSLHandshakeException
+        && failure.getCause() instanceof CertificateException) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "The certificate of "
+              + endpoint
+              + " is not trusted; check STAGEWRITE_TLS_CA: "
+              + failure.getMessage(),
+          failure);
     }
   }
 

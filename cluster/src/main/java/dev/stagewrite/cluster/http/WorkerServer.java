@@ -4,6 +4,8 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.worker.Worker;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.UpgradeRejectedException;
 import io.vertx.core.http.WebSocket;
@@ -107,14 +109,17 @@ public final class WorkerServer implements AutoCloseable {
     client
         .connect(options)
         .onSuccess(socket -> serveConnection(endpoint, socket))
-        .onFailure(
-            failure ->
-                reconnectLater(
-                    endpoint,
-                    failure instanceof UpgradeRejectedException rejected
-                            && rejected.getStatus() == 401
-                        ? "the token was refused; check STAGEWRITE_TOKEN"
-                        : failure.toString()));
+        .onFailure(failure -> reconnectLater(endpoint, describeFailure(endpoint, failure)));
+  }
+
+  private static String describeFailure(URI endpoint, Throwable failure) {
+    if (failure instanceof UpgradeRejectedException rejected && rejected.getStatus() == 401) {
+      return "the token was refused; check STAGEWRITE_TOKEN";
+    }
+    boolean wasClosed =
+        failure instanceof WebSocketHandshakeException
+            || failure.getCause() instanceof NotSslRecordException;
+    return failure + (wasClosed ? ClusterAccess.suggestScheme(endpoint) : "");
   }
 
   private void serveConnection(URI endpoint, WebSocket socket) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.http;
 
+import java.util.List;
 import static dev.stagewrite.cluster.testing.ClusterFixture.READ_TOKEN;
 import static dev.stagewrite.cluster.testing.ClusterFixture.TOKEN;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
@@ -182,6 +183,12 @@ class CoordinatorServerTest {
                 new CoordinatorClient(new ClusterAccess(cluster.getEndpoints(), TOKEN, null))
                     .awaitProgress(new JobKey(cluster.getWarehouse(), "job")))
         .hasMessageContaining("STAGEWRITE_TLS_CA");
+    URI plainEndpoint = URI.create("http://" + cluster.getEndpoints().get(0).getAuthority());
+    assertThatThrownBy(
+            () ->
+                new CoordinatorClient(new ClusterAccess(List.of(plainEndpoint), TOKEN, null))
+                    .awaitProgress(new JobKey(cluster.getWarehouse(), "job")))
+        .hasMessageContaining("use https:// in STAGEWRITE_COORDINATORS");
   }
 
   @Test
