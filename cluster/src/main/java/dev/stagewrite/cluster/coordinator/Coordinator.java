@@ -206,7 +206,7 @@ public final class Coordinator
         environment
             .parallelism()
             .executor()
-            .execute(() -> ManagedJob.rehearseRecovery(environment, jobs.get(0).key()));
+            .execute(() -> ManagedJob.warmUpRecovery(environment, jobs.get(0).key()));
       }
     }
 

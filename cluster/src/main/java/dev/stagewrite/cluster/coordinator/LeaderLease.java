@@ -30,7 +30,7 @@ final class LeaderLease {
   private static final long MINIMUM_TIMEOUT_MILLIS = 2500;
 
   /** Subtracted from the timeout once the holder's connections to most workers have closed. */
-  private static final long DISCONNECTION_DISCOUNT_MILLIS = 1750;
+  private static final long TIMEOUT_REDUCTION_MILLIS = 1750;
 
   private static final long MAXIMUM_TIMEOUT_MILLIS = 30_000;
   private static final int POLLS_PER_RENEWAL = 2;
@@ -123,10 +123,10 @@ final class LeaderLease {
     // The factor keeps the lease from alternating between the sides of a partition.
     boolean isIsolated = holderWorkerCount != null && workerCount > 2 * holderWorkerCount;
     isolatedHolderCount = isIsolated ? isolatedHolderCount + 1 : 0;
-    long discountMillis =
-        2 * listener.countOrphanedWorkers() > workerCount ? DISCONNECTION_DISCOUNT_MILLIS : 0;
+    long reductionMillis =
+        2 * listener.countOrphanedWorkers() > workerCount ? TIMEOUT_REDUCTION_MILLIS : 0;
     return isolatedHolderCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis()
-        || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis() - discountMillis;
+        || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis() - reductionMillis;
   }
 
   /** Writes the current registry if the lease is held, and returns whether it is still held. */
@@ -139,7 +139,7 @@ final class LeaderLease {
     return false;
   }
 
-  /** Gives up the lease for good, so that a standby takes over at once. */
+  /** Releases the lease permanently, so that a standby takes over at once. */
   synchronized void releaseLease() {
     isReleased = true;
     if (isHeld()) {

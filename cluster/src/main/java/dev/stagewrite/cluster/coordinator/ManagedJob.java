@@ -67,14 +67,14 @@ final class ManagedJob {
   }
 
   /** Loads the classes that continuing a job needs, ahead of a takeover. It writes nothing. */
-  static void rehearseRecovery(Environment environment, JobKey key) {
+  static void warmUpRecovery(Environment environment, JobKey key) {
     try {
       Job job = Job.load(Table.at(environment, key.table()), key.jobId());
       Committer committer = new Committer(job);
       committer.prepareCommit();
       job.findFragment(0, null).ifPresent(committer::registerFragment);
     } catch (StagewriteException e) {
-      LOGGER.debug("job={} was not rehearsed: {}", key.jobId(), e.getMessage());
+      LOGGER.debug("job={} was not loaded for the warm-up: {}", key.jobId(), e.getMessage());
     }
   }
 

@@ -146,9 +146,9 @@ class SchedulerTest {
 
   @Test
   void fillsIdleSlotsBeforeAnyWorkerPrefetches() {
-    List<FakeWorker> fleet = List.of(new FakeWorker(1), new FakeWorker(1), new FakeWorker(1));
+    List<FakeWorker> fakeWorkers = List.of(new FakeWorker(1), new FakeWorker(1), new FakeWorker(1));
     addJob(4);
-    assertThat(fleet)
+    assertThat(fakeWorkers)
         .extracting(FakeWorker::getIndexes)
         .containsExactly(List.of(0, 3), List.of(1), List.of(2));
   }

@@ -15,13 +15,13 @@ class SpeculationTest {
           .mapToObj(index -> index < 4 * WORKER_COUNT ? 160_000_000L : 40_000_000L)
           .toList();
 
-  private static SimulatedFleet.Result runJob(
+  private static SimulatedWorkers.Result runJob(
       IntToDoubleFunction slowdownOfWorker,
       double storeBytesPerWorkerSecond,
       double transferDeviation) {
     List<Double> slowdowns =
         IntStream.range(0, WORKER_COUNT).mapToDouble(slowdownOfWorker).boxed().toList();
-    return new SimulatedFleet(
+    return new SimulatedWorkers(
             1, slowdowns, storeBytesPerWorkerSecond * WORKER_COUNT, transferDeviation)
         .runJob(INPUT_SIZES);
   }
@@ -34,7 +34,7 @@ class SpeculationTest {
 
   @Test
   void duplicatesLargeBatchOfSlowWorkerBeforeSlotsAreIdle() {
-    SimulatedFleet.Result result = runJob(index -> index == 0 ? 10 : 1, 400e6, 0.1);
+    SimulatedWorkers.Result result = runJob(index -> index == 0 ? 10 : 1, 400e6, 0.1);
     assertThat(result.speculativeAttemptCount()).isBetween(1L, 3L);
     assertThat(result.wallSeconds()).isLessThan(1.1 * runJob(index -> 1, 400e6, 0.1).wallSeconds());
   }

@@ -115,7 +115,7 @@ public final class Committer {
   }
 
   /**
-   * Reads ahead what the commit builds on, and rehearses its encoding so that the classes are
+   * Reads ahead what the commit builds on, and encodes a trial commit so that the classes are
    * loaded. It writes nothing and ignores failures. {@link #addFragment} calls it in the
    * background; a job of few batches gains from an earlier call.
    */
@@ -126,7 +126,7 @@ public final class Committer {
           && observation.state().planId().equals(job.getPlanId())) {
         CommitBase base = CommitBase.read(job, observation, table.findHead().orElse(null));
         preparedBase.set(base);
-        rehearseEncoding(base);
+        warmUpEncoding(base);
       }
     } catch (StagewriteException e) {
       LOGGER.debug("job={} was not prepared: {}", job.getId(), e.getMessage());
@@ -320,7 +320,7 @@ public final class Committer {
   }
 
   /** Encodes a commit of the real size and discards it. */
-  private void rehearseEncoding(CommitBase base) {
+  private void warmUpEncoding(CommitBase base) {
     ManifestDescriptor manifest =
         new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
     List<RangeRecord> ranges =

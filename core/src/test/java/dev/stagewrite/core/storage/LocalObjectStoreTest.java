@@ -28,13 +28,13 @@ class LocalObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void reportsTemporaryFileOfCrashAsUpload() throws IOException {
-    Path leftover =
+    Path temporaryFile =
         Files.createFile(
             Files.createDirectory(directory.resolve("job")).resolve(".stagewrite-upload-1"));
     assertThat(listNames(getRoot(), ObjectStore.Depth.DESCENDANTS)).isEmpty();
     assertThat(listNames(getRoot(), ObjectStore.Depth.CHILDREN)).containsExactly("job/");
     store.listIncompleteUploads(getRoot()).forEach(store::abortUpload);
-    assertThat(leftover).doesNotExist();
+    assertThat(temporaryFile).doesNotExist();
   }
 
   @Test

@@ -199,7 +199,7 @@ final class LocalGroup implements AutoCloseable {
                                 Failures.createUnavailable("term " + term + " has ended"))));
   }
 
-  /** Returns this replica's term, or null while it cannot vouch for it. */
+  /** Returns this replica's term, or null while it is recovering. */
   @Nullable Long findTerm() {
     OptionalLong term = replica.findMember().map(RaftMember::findTerm).orElse(OptionalLong.empty());
     return term.isPresent() ? term.getAsLong() : null;

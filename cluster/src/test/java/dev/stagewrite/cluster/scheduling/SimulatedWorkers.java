@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Workers of one slot that share the bandwidth of a store, and a scheduler, on a manual clock. */
-final class SimulatedFleet {
+final class SimulatedWorkers {
   private static final long EPOCH = 1;
   private static final long STEP_NANOS = Scheduler.TICK_INTERVAL.toNanos();
   private static final double STEP_SECONDS = (double) STEP_NANOS / 1e9;
@@ -44,7 +44,7 @@ final class SimulatedFleet {
   }
 
   /** {@code transferDeviation} is the standard deviation of the logarithm of a transfer's time. */
-  SimulatedFleet(
+  SimulatedWorkers(
       long seed,
       List<Double> workerSlowdowns,
       double storeBytesPerSecond,
