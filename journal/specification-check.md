@@ -88,8 +88,7 @@ fault needed a valid token. `PeerPortTest` repeats the main cases in one process
 
 ## Left
 
-- A message that cannot be decoded gets 503 with the decoder's text, not 400. A well-formed Raft
-  message with a valid token is trusted.
+- A well-formed Raft message with a valid token is trusted.
 - A file that lacks its nested identity partition field read it as NULL. It is now refused, not filled in.
 - DuckDB takes a two-level list of one-field structs for a list of values, so its batch fails.
 - Iceberg Java clients from before its commit 6585738915 encode a space in a name as `+`, which the

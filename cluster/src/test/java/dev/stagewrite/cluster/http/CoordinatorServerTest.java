@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.http;
 
-import java.util.List;
 import static dev.stagewrite.cluster.testing.ClusterFixture.READ_TOKEN;
 import static dev.stagewrite.cluster.testing.ClusterFixture.TOKEN;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
@@ -25,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
