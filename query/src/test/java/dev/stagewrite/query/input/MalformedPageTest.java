@@ -28,10 +28,10 @@ import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 
-/** The scan function refuses malformed pages with an error that names the object. */
+/** Tests the scan function on pages that no writer produces. */
 class MalformedPageTest extends InputTestBase {
   private static final String FILE_NAME = "flags.parquet";
-  private static final int ROW_COUNT = 3;
+  private static final int ROWS_PER_PAGE = 3;
 
   /** One run of three definition levels of 1. */
   private static final String LEVELS_HEX = "0601";
@@ -39,20 +39,24 @@ class MalformedPageTest extends InputTestBase {
   /** The length of the runs, and one run of three times true. */
   private static final String VALUES_HEX = "020000000601";
 
-  /** Writes a file with one version 2 page of run-length encoded booleans. */
-  private void writePage(int levelBytes, String bodyHex) throws IOException {
+  /** Writes a file with equal version 2 pages of run-length encoded booleans. */
+  private void writePages(int pageCount, int levelBytes, String bodyHex) throws IOException {
     byte[] magic = "PAR1".getBytes(US_ASCII);
     byte[] body = HexFormat.of().parseHex(bodyHex);
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     file.writeBytes(magic);
-    Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE_V2, body.length, body.length)
-            .setData_page_header_v2(
-                new DataPageHeaderV2(ROW_COUNT, 0, ROW_COUNT, Encoding.RLE, levelBytes, 0)),
-        file);
-    file.writeBytes(body);
+    for (int index = 0; index < pageCount; index++) {
+      Util.writePageHeader(
+          new PageHeader(PageType.DATA_PAGE_V2, body.length, body.length)
+              .setData_page_header_v2(
+                  new DataPageHeaderV2(
+                      ROWS_PER_PAGE, 0, ROWS_PER_PAGE, Encoding.RLE, levelBytes, 0)),
+          file);
+      file.writeBytes(body);
+    }
     int footerOffset = file.size();
-    Util.writeFileMetaData(createFooter(magic.length, footerOffset - magic.length), file);
+    Util.writeFileMetaData(
+        createFooter(pageCount * ROWS_PER_PAGE, magic.length, footerOffset - magic.length), file);
     file.writeBytes(
         ByteBuffer.allocate(Integer.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN)
@@ -62,7 +66,7 @@ class MalformedPageTest extends InputTestBase {
     fixture.writeFile(FILE_NAME, file.toByteArray());
   }
 
-  private static FileMetaData createFooter(int chunkOffset, int chunkBytes) {
+  private static FileMetaData createFooter(int rowCount, int chunkOffset, int chunkBytes) {
     ColumnChunk chunk =
         new ColumnChunk(chunkOffset)
             .setMeta_data(
@@ -71,7 +75,7 @@ class MalformedPageTest extends InputTestBase {
                     List.of(Encoding.RLE),
                     List.of("flag"),
                     CompressionCodec.UNCOMPRESSED,
-                    ROW_COUNT,
+                    rowCount,
                     chunkBytes,
                     chunkBytes,
                     chunkOffset));
@@ -82,8 +86,8 @@ class MalformedPageTest extends InputTestBase {
             new SchemaElement("flag")
                 .setType(Type.BOOLEAN)
                 .setRepetition_type(FieldRepetitionType.OPTIONAL)),
-        ROW_COUNT,
-        List.of(new RowGroup(List.of(chunk), chunkBytes, ROW_COUNT)));
+        rowCount,
+        List.of(new RowGroup(List.of(chunk), chunkBytes, rowCount)));
   }
 
   private List<String> scanRows() {
@@ -100,19 +104,28 @@ class MalformedPageTest extends InputTestBase {
 
   @Test
   void readsTheIntactPage() throws IOException {
-    writePage(2, LEVELS_HEX + VALUES_HEX);
+    writePages(1, 2, LEVELS_HEX + VALUES_HEX);
     assertThat(scanRows()).containsExactly("true", "true", "true");
   }
 
   @Test
   void refusesRunValueAboveItsBitWidth() throws IOException {
-    writePage(2, LEVELS_HEX + "020000000602");
+    writePages(1, 2, LEVELS_HEX + "020000000602");
     assertInvalid(this::scanRows, FILE_NAME, "'flag'", "the value 2");
   }
 
   @Test
   void refusesLevelsLongerThanTheirPage() throws IOException {
-    writePage(Integer.MAX_VALUE, LEVELS_HEX + VALUES_HEX);
+    writePages(1, Integer.MAX_VALUE, LEVELS_HEX + VALUES_HEX);
     assertInvalid(this::scanRows, FILE_NAME, "'flag'", "2147483647 bytes of definition levels");
+  }
+
+  @Test
+  void leavesFileWithTooManyPagesToDuckDb() throws IOException {
+    writePages(200_001, 2, LEVELS_HEX + VALUES_HEX);
+    PinnedInput input = fixture.openInput(FILE_NAME).pinInput(List.of());
+    try (FetchedInput fetched = fixture.fetcher.fetchInput(input, input.listColumnNames())) {
+      assertThat(FunctionScan.findScan(fetched, List.of(), false)).isEmpty();
+    }
   }
 }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,16 @@ class ScanPropertyTest extends InputTestBase {
     for (String name : List.of("long.parquet", "list.parquet", "uuid.parquet", "gzip.parquet")) {
       assertThat(scanDigest(name, List.of(), "true")).as(name).isEmpty();
     }
+  }
+
+  @Test
+  void leavesFileWhoseBlocksExceedTheHeapLimitToDuckDb() throws IOException {
+    fixture.writeParquet(
+        "wide.parquet",
+        IntStream.range(0, 250)
+            .mapToObj(index -> "'a' AS c" + index)
+            .collect(Collectors.joining(", ", "SELECT ", " FROM range(4096)")));
+    assertThat(scanDigest("wide.parquet", List.of(), "true")).isEmpty();
   }
 
   @Test

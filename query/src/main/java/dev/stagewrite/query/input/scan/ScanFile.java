@@ -31,11 +31,15 @@ public final class ScanFile {
    */
   private static final int STRING_COPY_COUNT = 3;
 
+  /** Each page's header stays on the heap, at roughly 150 bytes without its statistics. */
+  private static final int MAXIMUM_PAGE_COUNT = 200_000;
+
   private final Path path;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private BitSet skippedRows = new BitSet();
   private long rowCount;
+  private int pageCount;
 
   private ScanFile(Path path) {
     this.path = path;
@@ -80,12 +84,7 @@ public final class ScanFile {
     Page dictionary = null;
     long nextRow = rowCount;
     while (headers.hasNextPage()) {
-      PageHeader header = headers.readHeader();
-      if (header.getUncompressed_page_size() < 0
-          || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
-              > MAXIMUM_BUFFER_BYTES) {
-        throw new IOException("oversized page in column " + column.getName());
-      }
+      PageHeader header = readHeader(headers, column);
       Page page =
           new Page(
               rowGroup.source(),
@@ -108,6 +107,26 @@ public final class ScanFile {
     if (nextRow - rowCount != rowGroup.metadata().getNum_rows()) {
       throw new IOException("wrong row count in column " + column.getName());
     }
+  }
+
+  /** Returns the next header without its statistics, unless the page exceeds a limit. */
+  private PageHeader readHeader(PageHeaderReader headers, ScanColumn column) throws IOException {
+    if (++pageCount > MAXIMUM_PAGE_COUNT) {
+      throw new IOException("more than " + MAXIMUM_PAGE_COUNT + " pages");
+    }
+    PageHeader header = headers.readHeader();
+    if (header.getUncompressed_page_size() < 0
+        || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
+            > MAXIMUM_BUFFER_BYTES) {
+      throw new IOException("oversized page in column " + column.getName());
+    }
+    if (header.isSetData_page_header()) {
+      header.getData_page_header().unsetStatistics();
+    }
+    if (header.isSetData_page_header_v2()) {
+      header.getData_page_header_v2().unsetStatistics();
+    }
+    return header;
   }
 
   private static boolean isPlainDictionary(PageHeader header) {
@@ -134,11 +153,19 @@ public final class ScanFile {
       for (Page page : pagesByColumn.get(index)) {
         columnBytes = Math.max(columnBytes, estimateBufferBytes(columns.get(index), page));
       }
-      totalBytes += columnBytes;
+      totalBytes += columnBytes + estimateBlockBytes(columns.get(index));
     }
     if (totalBytes > MAXIMUM_BUFFER_BYTES) {
       throw new IOException("the pages need buffers of " + totalBytes + " bytes");
     }
+  }
+
+  /**
+   * Each row of a block has an id, a definition level, a decoded value and a copy for the vector.
+   */
+  private long estimateBlockBytes(ScanColumn column) {
+    return Math.min(rowCount, ScanCursor.BLOCK_ROW_COUNT)
+        * (2L * Integer.BYTES + 2L * Math.max(Long.BYTES, column.getVectorBytes()));
   }
 
   private static long estimateBufferBytes(ScanColumn column, Page page) {
