@@ -1,6 +1,6 @@
 # The baseline commit
 
-The tag `baseline` (`2cad5a7`) is the first commit at which the main job ran on a multi-process cluster. Later
+Commit `2cad5a7` is the first at which the main job ran on a multi-process cluster. Later
 versions are measured against it.
 
 `bin/benchmark reference`: 32 files, one store node, one coordinator, one worker process with 8 slots

@@ -19,7 +19,7 @@ VM, with the six variants running side by side. Each figure is the median of one
 
 | Variant | Three processes | MB |
 |---|---|---|
-| DuckDB's `COPY` (tag `baseline`) | 1.62, 1.52, 1.27 | 32.4 |
+| DuckDB's `COPY` (the baseline, commit `2cad5a7`) | 1.62, 1.52, 1.27 | 32.4 |
 | **The encoder** | 1.18, 1.07, 1.08 | 33.4 |
 | zstd level 1 on every page | 1.21, 1.23, 1.19 | 31.6 |
 | DuckDB's default streaming buffer, 10 MiB in place of one chunk | 1.21, 1.18, 1.06 | 33.4 |
