@@ -74,11 +74,11 @@ public final class RaftMember implements AutoCloseable {
     groupId = RaftGroupId.valueOf(new UUID(1, groupIndex));
     gate = new RecoveryGate(topology.getOtherMembers(groupIndex).size());
     logDirectory = DurableFiles.createDirectory(directory.resolve("log"));
-    segmentSync =
-        new SegmentDirectorySync(
-            logDirectory
-                .resolve(groupId.getUuid().toString())
-                .resolve(RaftStorageDirectory.CURRENT_DIR_NAME));
+    Path currentDirectory =
+        logDirectory
+            .resolve(groupId.getUuid().toString())
+            .resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+    segmentSync = new SegmentDirectorySync(currentDirectory);
     stateMachine = new GroupStateMachine(directory, bodyListener, segmentSync);
     Parameters parameters = new Parameters();
     parameters.put(
@@ -91,6 +91,8 @@ public final class RaftMember implements AutoCloseable {
             .toList();
     if (peers.size() == 1) {
       TornLogTail.removePadding(logDirectory);
+    } else {
+      VoteFile.resetIfEmpty(currentDirectory);
     }
     // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
     DurableFiles.syncTree(logDirectory);

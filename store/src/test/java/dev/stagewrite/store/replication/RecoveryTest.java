@@ -312,6 +312,18 @@ class RecoveryTest {
   }
 
   @Test
+  void keepsLogsWhoseVoteFilesWereEmptiedOnFullDisks() throws IOException {
+    writeKeys(0, "key", 10);
+    cluster.stopNodes(0, 1, 2);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      Files.write(getLogDirectory(nodeIndex, 0).resolve("raft-meta"), new byte[0]);
+    }
+    cluster.startAll();
+    writeKeys(1, "after", 10);
+    assertAllValues(2);
+  }
+
+  @Test
   void acceptsEntriesAfterCrashBetweenReceivingSnapshotAndDeletingLog() throws IOException {
     cluster.stopNodes(0);
     TestCluster.copyTree(getLogDirectory(0, 1), root.resolve("backup"));
