@@ -53,9 +53,15 @@ public final class ScratchSpace implements AutoCloseable {
   private ScratchSpace(Path directory) throws IOException {
     this.directory = directory;
     lockChannel = lockFile(getLockPath(directory));
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (IOException e) {
+      // A lock that stayed held would fail every later attempt of this process.
+      lockChannel.close();
+      throw e;
+    }
   }
 
   /** Opens a reference, which must be closed exactly once. */
@@ -89,6 +95,13 @@ public final class ScratchSpace implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns {@code root}, or the memory root if {@code root} lacks {@code requiredBytes}. */
+  public static Path chooseRoot(Path root, long requiredBytes) {
+    return Files.isDirectory(root) && root.toFile().getUsableSpace() < requiredBytes
+        ? findMemoryRoot().orElse(root)
+        : root;
   }
 
   /** Returns the directories in which fetched inputs may lie, on this root and in memory. */

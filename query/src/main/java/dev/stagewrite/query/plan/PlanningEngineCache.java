@@ -1,7 +1,9 @@
 package dev.stagewrite.query.plan;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * is almost half of planning. Thread-safe.
  */
 public final class PlanningEngineCache implements AutoCloseable {
+  private static final long REQUIRED_SCRATCH_BYTES = 64 << 20;
   private @Nullable IdleEngine idleEngine;
   private boolean isClosed;
 
-  private record IdleEngine(Engine engine, String timeZone) {}
+  private record IdleEngine(Engine engine, String timeZone, Path scratchRoot) {}
+
+  /** Planning writes only small files, so a full disk need not fail every job of a cluster. */
+  static Path chooseScratchRoot() {
+    return ScratchSpace.chooseRoot(Engine.getDefaultScratchRoot(), REQUIRED_SCRATCH_BYTES);
+  }
 
   /** Returns a cache that keeps no engine, and need not be closed. */
   static PlanningEngineCache createDisabled() {
@@ -28,10 +36,10 @@ public final class PlanningEngineCache implements AutoCloseable {
    * no tables.
    */
   <T> T useEngine(Session session, Collection<String> tableNames, Function<Engine, T> planning) {
-    Engine cachedEngine = takeEngine(session.timeZone());
-    Engine engine =
-        cachedEngine != null ? cachedEngine : session.openEngine(Engine.getDefaultScratchRoot(), 1);
-    IdleEngine surplus = new IdleEngine(engine, session.timeZone());
+    Path scratchRoot = chooseScratchRoot();
+    Engine cachedEngine = takeEngine(session.timeZone(), scratchRoot);
+    Engine engine = cachedEngine != null ? cachedEngine : session.openEngine(scratchRoot, 1);
+    IdleEngine surplus = new IdleEngine(engine, session.timeZone(), scratchRoot);
     try {
       if (cachedEngine != null) {
         session.defineClock(engine);
@@ -48,9 +56,11 @@ public final class PlanningEngineCache implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Engine takeEngine(String timeZone) {
+  private synchronized @Nullable Engine takeEngine(String timeZone, Path scratchRoot) {
     IdleEngine cached = idleEngine;
-    if (cached == null || !cached.timeZone().equals(timeZone)) {
+    if (cached == null
+        || !cached.timeZone().equals(timeZone)
+        || !cached.scratchRoot().equals(scratchRoot)) {
       return null;
     }
     idleEngine = null;

@@ -164,7 +164,7 @@ public final class QueryPlanner {
    * Refuses an invalid check before any batch runs; it would prevent the job from ever committing.
    */
   private void bindCheck(Session session, Location table, Schema schema, String check) {
-    Path scratchRoot = Engine.getDefaultScratchRoot();
+    Path scratchRoot = PlanningEngineCache.chooseScratchRoot();
     try (Engine engine = session.openEngine(scratchRoot, 1);
         FetchedInput result =
             new InputFetcher(environment, scratchRoot)

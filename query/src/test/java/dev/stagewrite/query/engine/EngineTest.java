@@ -94,6 +94,29 @@ class EngineTest {
   }
 
   @Test
+  void opensAfterFailureToCreateScratchDirectory() throws IOException {
+    Path directory;
+    try (ScratchSpace space = ScratchSpace.open(root)) {
+      directory = space.createDirectory().getParent();
+    }
+    // Like a full disk, this allows the lock file but not the directory.
+    Files.createFile(directory);
+    assertThatThrownBy(() -> ScratchSpace.open(root))
+        .hasMessageContaining("Cannot create a scratch directory");
+    Files.delete(directory);
+    try (ScratchSpace space = ScratchSpace.open(root)) {
+      assertThat(space.createDirectory()).hasParent(directory);
+    }
+  }
+
+  @Test
+  void choosesMemoryRootOnlyIfTheDiskLacksSpace() {
+    assertThat(ScratchSpace.chooseRoot(root, 1)).isEqualTo(root);
+    assertThat(ScratchSpace.chooseRoot(root, Long.MAX_VALUE))
+        .isEqualTo(ScratchSpace.findMemoryRoot().orElse(root));
+  }
+
+  @Test
   void deletesOnlyScratchDirectoriesWhoseLockIsFree() throws IOException {
     for (String name : List.of("stagewrite-scratch-dead", "stagewrite-scratch-alive")) {
       Files.writeString(Files.createDirectory(root.resolve(name)).resolve("spill"), "content");
