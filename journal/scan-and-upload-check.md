@@ -36,7 +36,7 @@ The placement header, the commit's file checks and empty listing pages were only
 - The heap estimate assumes that a page's strings have similar lengths. With three strings of 22 MB in one of 60,000
   rows, two slots exhaust a 384 MB heap, in which b5cd36b succeeds. They succeed with the recommended 384 MB for each slot.
 - A reducer keeps the footers of its segments on the heap: about 100 MB for 2,048 map batches and 60 columns. The
-  prefetch limit counts a reducer as having no input, so a slot may hold several.
+  prefetch limit counted a reducer as having no input, so a slot could hold up to 32. It now counts as 160 MB, which allows two.
 
 ## A wrong guess
 

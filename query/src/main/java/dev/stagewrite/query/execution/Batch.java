@@ -34,6 +34,9 @@ public final class Batch implements AutoCloseable {
   /** The buffers of a tiny file take several times its size. */
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
 
+  /** A bucket's size is unknown before its fetch, so prefetch treats it as a full-size batch. */
+  private static final long NOMINAL_BUCKET_BYTES = 160_000_000;
+
   private final BatchRunner runner;
   private final QueryPlan plan;
   private final Attempt attempt;
@@ -71,9 +74,9 @@ public final class Batch implements AutoCloseable {
     this.sourceExchange = bucket >= 0 ? plan.exchange() : null;
   }
 
-  /** Returns the bytes of the split input that the batch covers; 0 for a reducer. */
+  /** Returns the bytes of the split input that the batch covers, or a reducer's nominal size. */
   public long getInputSizeBytes() {
-    return input.sumSizeBytes();
+    return sourceExchange != null ? NOMINAL_BUCKET_BYTES : input.sumSizeBytes();
   }
 
   /** Returns the size of the files that the compute phase produced. */
