@@ -21,7 +21,7 @@ duplicated as soon as a restart would finish first.
 
 ## Simulation
 
-`SimulatedFleet` drives the real scheduler. Each of 64 workers has four batches of 160 MB and then four of 40 MB. The figures
+`SimulatedWorkers` drives the real scheduler. Each of 64 workers has four batches of 160 MB and then four of 40 MB. The figures
 are simulated seconds and the share of duplicated batches, as means of ten seeds.
 
 | Case | Old rule | New threshold, idle slots only | Also before slots are idle (chosen) |

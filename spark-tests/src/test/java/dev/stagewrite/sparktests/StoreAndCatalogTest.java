@@ -210,7 +210,6 @@ final class StoreAndCatalogTest {
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
     builder.environment().putAll(variables);
-    builder.environment().put("STAGEWRITE_SKIP_BUILD", "1");
     int exitCode = builder.start().waitFor();
     assertThat(exitCode).as("%s", Files.readString(logFile)).isEqualTo(expectedExitCode);
   }

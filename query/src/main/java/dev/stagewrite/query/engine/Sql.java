@@ -26,4 +26,9 @@ public final class Sql {
   public static String formatSubquery(String sql) {
     return "FROM query(" + quoteLiteral(sql) + ")";
   }
+
+  /** Returns a statement that creates or replaces the view {@code name} of {@code querySql}. */
+  public static String formatView(String name, String querySql) {
+    return "CREATE OR REPLACE VIEW " + quoteIdentifier(name) + " AS " + querySql;
+  }
 }

@@ -41,12 +41,6 @@ final class InputViews {
           (columnsRead.contains(column.name()) ? "" : "CAST(NULL AS " + column.type() + ") AS ")
               + Sql.quoteIdentifier(column.name()));
     }
-    return "CREATE OR REPLACE VIEW "
-        + Sql.quoteIdentifier(input.name())
-        + " AS SELECT "
-        + columns
-        + " FROM ("
-        + rowsSql
-        + ")";
+    return Sql.formatView(input.name(), "SELECT " + columns + " FROM (" + rowsSql + ")");
   }
 }

@@ -137,19 +137,14 @@ public final class FetchedInput implements AutoCloseable {
    * #close}.
    */
   public void attachView(Engine engine) {
-    engine.execute(
-        "CREATE OR REPLACE VIEW " + Sql.quoteIdentifier(input.name()) + " AS " + getSelectSql());
+    engine.execute(Sql.formatView(input.name(), getSelectSql()));
   }
 
   /** Attaches the view under the input's name and under {@code alias}. */
   public void attachView(Engine engine, String alias) {
     attachView(engine);
     if (!alias.equalsIgnoreCase(input.name())) {
-      engine.execute(
-          "CREATE OR REPLACE VIEW "
-              + Sql.quoteIdentifier(alias)
-              + " AS FROM "
-              + Sql.quoteIdentifier(input.name()));
+      engine.execute(Sql.formatView(alias, "FROM " + Sql.quoteIdentifier(input.name())));
     }
   }
 

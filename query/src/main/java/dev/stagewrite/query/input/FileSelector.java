@@ -73,13 +73,13 @@ final class FileSelector {
   /** DuckDB would round a wider decimal to a DOUBLE. */
   private static void checkPrecision(InputFile file, ParquetField field) {
     for (SchemaElement element : field.elements()) {
-      if (element.getPrecision() > SqlTypes.MAXIMUM_PRECISION) {
+      if (element.getPrecision() > Column.MAXIMUM_DECIMAL_PRECISION) {
         throw StagewriteException.ofInvalidInput(
             "Column '%s' of %s is a decimal with precision=%d; at most %d digits can be read without loss",
             field.getRoot().getName(),
             file.location(),
             element.getPrecision(),
-            SqlTypes.MAXIMUM_PRECISION);
+            Column.MAXIMUM_DECIMAL_PRECISION);
       }
     }
   }

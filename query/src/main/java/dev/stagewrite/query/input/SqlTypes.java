@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 final class SqlTypes {
   static final String TIMESTAMPTZ = "TIMESTAMP WITH TIME ZONE";
   private static final String NULL_TYPE = "\"NULL\"";
-  static final int MAXIMUM_PRECISION = 38;
   private static final Pattern DECIMAL_PATTERN = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
   private static final Pattern FIELD_PATTERN =
       Pattern.compile("(?:\"((?:[^\"]|\"\")*+)\"|(\\S+)) (.*)", Pattern.DOTALL);
@@ -192,7 +191,7 @@ final class SqlTypes {
                           int precision =
                               Math.max(leftDigits.integerCount(), rightDigits.integerCount())
                                   + scale;
-                          return precision > MAXIMUM_PRECISION
+                          return precision > Column.MAXIMUM_DECIMAL_PRECISION
                               ? Optional.empty()
                               : Optional.of("DECIMAL(" + precision + "," + scale + ")");
                         }));

@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import org.apache.iceberg.types.TypeUtil;
  * declare.
  */
 public final class ParquetImporter {
-  private static final int MAXIMUM_DECIMAL_PRECISION = 38;
 
   private ParquetImporter() {}
 
@@ -93,12 +93,12 @@ public final class ParquetImporter {
             "SELECT name FROM parquet_schema("
                 + Sql.quoteLiteral(file)
                 + ") WHERE \"precision\" > "
-                + MAXIMUM_DECIMAL_PRECISION,
+                + Column.MAXIMUM_DECIMAL_PRECISION,
             row -> row.getString(1));
     if (!columns.isEmpty()) {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' is a decimal of more than %d digits, which Iceberg cannot store",
-          columns.get(0), MAXIMUM_DECIMAL_PRECISION);
+          columns.get(0), Column.MAXIMUM_DECIMAL_PRECISION);
     }
   }
 }

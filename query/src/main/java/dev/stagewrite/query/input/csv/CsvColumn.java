@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input.csv;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.Optional;
  * converts without loss.
  */
 final class CsvColumn {
-  private static final int MAXIMUM_PRECISION = 38;
   private static final int INT64_PRECISION = 18;
   private static final String SIGN = "[-−]?";
   private static final String TIME =
@@ -85,13 +85,15 @@ final class CsvColumn {
               int scale = row.getInt(2);
               int precision = row.getInt(1) + scale;
               // Longer integers are identifiers.
-              return precision > (scale == 0 ? INT64_PRECISION : MAXIMUM_PRECISION)
+              return precision > (scale == 0 ? INT64_PRECISION : Column.MAXIMUM_DECIMAL_PRECISION)
                   ? Optional.<String>empty()
                   : Optional.of(
                       scale == 0
                           ? "BIGINT"
                           : "DECIMAL("
-                              + (precision > INT64_PRECISION ? MAXIMUM_PRECISION : INT64_PRECISION)
+                              + (precision > INT64_PRECISION
+                                  ? Column.MAXIMUM_DECIMAL_PRECISION
+                                  : INT64_PRECISION)
                               + ","
                               + scale
                               + ")");
