@@ -92,10 +92,60 @@ four queries, and a dry run confirms that they use row groups, key ranges and th
 The release wrote 25 tables into a three-node store: five queries (row-local, key ranges and three exchanges, one with nested columns),
 each committed, fully staged, short of one batch, with six batches staged, and running on the cluster. All nodes were then killed.
 1cb5b2a opened the directories and finished every job. Read by pyiceberg, each table had one version and the rows of one DuckDB run.
+5b48dfa gave the same result.
 
 7cdbccb also replaced the release one node at a time under the load above: 120 jobs and 790 reads, with no violation.
+
+## The wider load under faults
+
+| Commit | Machines | TLS | Faults | Jobs | Whole-table reads | Rollback calls | Result |
+|---|---|---|---|---|---|---|---|
+| 0a07825 | 1 | Yes | 7 | 83 | 655 | 57 | No violation |
+| fed8248 | 1 | No | 14 | 137 | 987 | 38 | No violation |
+| a3b4bbb | 9 | Yes | 30 | 902 | 3,926 | 224 | All rows right, but 263 submissions failed (4 and 5 below) |
+| 5b48dfa | 1 | Yes | 14 | 153 | 1,058 | 55 | No violation |
+| 5b48dfa | 9 | No | 31 | 1,389 | 6,234 | 312 | No violation |
+| 5b48dfa | 7 | No | 1 | 158 | 395 | 31 | No violation |
+
+The nodes had 4 cores each and the driver 8. The 30 faults had the same plan and seed in both runs. In the second, the wait for a commit
+with large bodies timed out, so all stores lost power at an arbitrary moment. The last row repeats that fault, within about a second of an
+acknowledged commit of 1,103 files and 10 MB.
+
+The next table gives the longest time between two acknowledged commits on any table, in seconds. Each fault lasted 4 to 20 s and was
+injected once in a run. A fault with no effect shows about 1 s.
+
+| Fault | a3b4bbb, TLS | 5b48dfa |
+|---|---|---|
+| Store: killed, paused, power loss | 2.2, 2.4, 2.3 | 2.6, 2.4, 2.2 |
+| Store: partitioned both ways, outbound, inbound | 2.4, 2.6, 2.9 | 2.5, 2.8, 2.2 |
+| Store: empty disk, old disk, full disk | 4.3, 3.8, 2.2 | 2.3, 2.1, 1.9 |
+| Store: clock 5 hours ahead, behind | 1.5, 1.3 | 1.6, 1.1 |
+| All stores: power loss, including the restart | 15.2 | 5.7 |
+| Active coordinator: killed, paused, power loss | 3.9, 4.2, 1.9 | (hit the standby), 5.4, 2.7 |
+| Active coordinator: partitioned both ways, outbound, inbound, from the workers | 4.1, 4.5, 5.8, 6.7 | 2.7, 2.2, 6.5, 6.3 |
+| Both coordinators: full disk | 23.1, ended by a later partition | 1.3 |
+| Active coordinator: clock 5 hours ahead | Within that pause | 1.1 |
+| A store, the active coordinator and a worker: partitioned from the rest | Within that pause | 5.7 |
+| A store, the active coordinator and a worker: destroyed | Not run | 4.9 |
+| Worker: the longest of killed with an empty disk, paused, three partitions, power loss, full disk and clock | 3.0 | 3.2 |
+
+The destroyed store's empty replacement was ready 7 s after its start. The run of a3b4bbb found three defects, which 7ffd3ab and its
+parent fix:
+
+4. **A full disk made a coordinator fail every later job.** It locked its scratch lock file, failed to create the directory, and kept the
+   lock. Each later attempt threw `OverlappingFileLockException`, also once there was space. The first guess for the 23 s pause was the
+   partition that followed, but that partition ended the pause by moving the lease.
+5. **Planning failed while the disk was full.** It now uses `/dev/shm` then. Passing the lease on was rejected: jobs would fail until the
+   takeover, and both disks can be full.
+6. **A full disk emptied a replica's vote file.** Only a node's log showed it: Ratis left an empty `raft-meta`, and the replica was
+   discarded and copied again. That repair needs both peers, and with all three files emptied a test cluster did not become ready in two
+   minutes. An empty file is now reset, since the recovery gate already assumes that every start has lost its vote.
+
+The tests of 4 and 6 fail without their fixes. For 5, the repository tests only the choice of directory.
 
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
+- A single-node store does not reset an empty vote file, because its election would start below its log's term. Its disk would have to
+  fill between the opening of its database and its election.
 - The load has no Spark job.
