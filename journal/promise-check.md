@@ -86,6 +86,7 @@ four queries, and a dry run confirms that they use row groups, key ranges and th
   during faults, and that a repeated job id needs no input.
 - That check's first form failed once with "has no files", 165 ms after the upload. The test was wrong: it injects 200 ms of staleness
   into each node, and a node that has just restarted advertises none. The load now waits for the injected staleness itself.
+  A second reading agreed, with one consequence: this load does not test the planner's own wait. `ParquetInputTest` does.
 
 ## Upgrade from b5cd36b
 
