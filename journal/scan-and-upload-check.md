@@ -37,6 +37,8 @@ The placement header, the commit's file checks and empty listing pages were only
   rows, two slots exhaust a 384 MB heap, in which b5cd36b succeeds. They succeed with the recommended 384 MB for each slot.
 - A reducer keeps the footers of its segments on the heap: about 100 MB for 2,048 map batches and 60 columns. The
   prefetch limit counted a reducer as having no input, so a slot could hold up to 32. It now counts as 160 MB, which allows two.
+  That costs nothing measurable. `reference --query container_totals --runs 2`, three alternating invocations on an idle machine,
+  took 10.3 s (8.9 to 11.9) before and 10.4 s (8.8 to 12.2) after.
 
 ## A wrong guess
 
