@@ -13,6 +13,11 @@ final class FunctionRules {
   static final Set<String> VOLATILE_FUNCTIONS =
       Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid", "reservoir_quantile");
 
+  /** Functions of their arguments' types. Binding removes those arguments from the plan. */
+  static final Set<String> TYPE_FUNCTIONS =
+      Set.of(
+          "typeof", "pg_typeof", "get_type", "can_cast_implicitly", "cast_to_type", "replace_type");
+
   /** Functions that read the clock. A job's session replaces them with macros of the same names. */
   static final Set<String> CLOCK_FUNCTIONS =
       Set.of(

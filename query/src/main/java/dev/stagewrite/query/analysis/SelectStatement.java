@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param sql the text without a byte order mark or terminator; it ends in a newline, so it can be
  *     put in parentheses
  * @param volatileArgument a volatile function that the arguments of a table function call
+ * @param inspectsTypes whether it calls a function of its arguments' types
  */
-public record SelectStatement(String sql, @Nullable String volatileArgument) {
+public record SelectStatement(
+    String sql, @Nullable String volatileArgument, boolean inspectsTypes) {
   /** The maximum length of the SQL text, in UTF-16 code units. */
   public static final int MAXIMUM_LENGTH = 1_000_000;
 
@@ -40,8 +42,10 @@ public record SelectStatement(String sql, @Nullable String volatileArgument) {
           "The SQL must be exactly one SELECT statement (a PIVOT must list its values with IN)");
     }
     String volatileArgument = null;
+    boolean inspectsTypes = false;
     for (JsonNode node : PlanJson.listObjects(tree)) {
       checkNode(node);
+      inspectsTypes |= FunctionRules.TYPE_FUNCTIONS.contains(getFunctionName(node));
       if (PlanJson.getType(node).equals("TABLE_FUNCTION")) {
         volatileArgument =
             PlanJson.listObjects(node).stream()
@@ -51,7 +55,8 @@ public record SelectStatement(String sql, @Nullable String volatileArgument) {
                 .orElse(volatileArgument);
       }
     }
-    return new SelectStatement(removeTerminator(engine, sql) + "\n", volatileArgument);
+    return new SelectStatement(
+        removeTerminator(engine, sql) + "\n", volatileArgument, inspectsTypes);
   }
 
   private static void checkNode(JsonNode node) {

@@ -22,6 +22,11 @@ public final class Sql {
     return items.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", ", "[", "]"));
   }
 
+  /** Returns the ENUM type of {@code labels}. */
+  public static String formatEnumType(List<String> labels) {
+    return labels.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", ", "ENUM(", ")"));
+  }
+
   /** Returns a query for the rows of {@code sql}, which DuckDB refuses unless it is one SELECT. */
   public static String formatSubquery(String sql) {
     return "FROM query(" + quoteLiteral(sql) + ")";

@@ -98,7 +98,7 @@ public final class Batch implements AutoCloseable {
         Phase.FETCH,
         () -> {
           PinnedInput splitInput = plan.splitInput();
-          fetchedInputs = new ArrayList<>(runner.fetchSmallInputs());
+          fetchedInputs = new ArrayList<>(runner.getSmallInputs().fetchInputs());
           if (sourceExchange != null) {
             fetchedFiles =
                 runner
@@ -146,7 +146,7 @@ public final class Batch implements AutoCloseable {
     if (fetchedFiles == null) {
       computeOutput(engine);
     } else {
-      new SplitInputView(plan, input, sourceExchange, fetchedFiles)
+      new SplitInputView(plan, runner.getSmallInputs(), input, sourceExchange, fetchedFiles)
           .runWithView(engine, runner.getJob().getPlan().batchCount(), () -> computeOutput(engine));
     }
   }

@@ -11,15 +11,11 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.exchange.BucketFetcher;
-import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
-import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +36,7 @@ public final class BatchRunner implements AutoCloseable {
   private final BucketFetcher bucketFetcher;
   private final ScratchSpace scratchSpace;
   private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
-  private final List<FetchedInput> smallInputs = new ArrayList<>();
+  private final SmallInputs smallInputs;
 
   /**
    * Counts the runner itself and each open batch. The last one to close frees the shared resources.
@@ -74,6 +70,7 @@ public final class BatchRunner implements AutoCloseable {
     this.fetcher =
         new InputFetcher(
             job.getTable().getEnvironment(), settings.scratchRoot(), job::getAttachment);
+    this.smallInputs = new SmallInputs(plan, fetcher);
     this.bucketFetcher = new BucketFetcher(job, settings.scratchRoot());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
   }
@@ -134,12 +131,7 @@ public final class BatchRunner implements AutoCloseable {
     return scratchSpace;
   }
 
-  /** Returns the small inputs, which the first call fetches. */
-  synchronized List<FetchedInput> fetchSmallInputs() {
-    while (smallInputs.size() < plan.smallInputs().size()) {
-      PinnedInput input = plan.smallInputs().get(smallInputs.size());
-      smallInputs.add(InputViews.fetchColumns(fetcher, input, plan.getColumnsRead(input)));
-    }
+  SmallInputs getSmallInputs() {
     return smallInputs;
   }
 
@@ -151,13 +143,7 @@ public final class BatchRunner implements AutoCloseable {
     }
     Engine engine = plan.session().openEngine(settings, engineFactory);
     try {
-      List<FetchedInput> fetchedInputs = fetchSmallInputs();
-      for (int index = 0; index < fetchedInputs.size(); index++) {
-        PinnedInput input = plan.smallInputs().get(index);
-        engine.execute(
-            InputViews.formatView(
-                input, plan.getColumnsRead(input), fetchedInputs.get(index).getSelectSql()));
-      }
+      smallInputs.formatViews(null).forEach(engine::execute);
       return new BatchEngine(engine);
     } catch (RuntimeException e) {
       engine.close();
@@ -173,7 +159,7 @@ public final class BatchRunner implements AutoCloseable {
     if (referenceCount.decrementAndGet() == 0) {
       try (scratchSpace) {
         idleEngines.forEach(BatchEngine::close);
-        smallInputs.forEach(FetchedInput::close);
+        smallInputs.close();
       }
     }
   }

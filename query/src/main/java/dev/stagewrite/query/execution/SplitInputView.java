@@ -3,11 +3,13 @@ package dev.stagewrite.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.EnumColumns;
 import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.OutrankedRows;
 import dev.stagewrite.query.input.scan.RowFilter;
@@ -18,6 +20,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class SplitInputView {
   private static final AtomicLong PROCESS_INPUT_BYTES = new AtomicLong();
 
   private final QueryPlan plan;
+  private final SmallInputs smallInputs;
   private final PinnedInput splitInput;
   private final BatchInput input;
   private final @Nullable Exchange sourceExchange;
@@ -46,11 +50,13 @@ final class SplitInputView {
   /** {@code sourceExchange} is null unless {@code fetchedFiles} holds a reducer's bucket. */
   SplitInputView(
       QueryPlan plan,
+      SmallInputs smallInputs,
       BatchInput input,
       @Nullable Exchange sourceExchange,
       FetchedInput fetchedFiles) {
     this.plan = plan;
     this.splitInput = requireNonNull(plan.splitInput());
+    this.smallInputs = smallInputs;
     this.input = input;
     this.sourceExchange = sourceExchange;
     this.fetchedFiles = fetchedFiles;
@@ -65,8 +71,9 @@ final class SplitInputView {
       return;
     }
     skipOutrankedRows(scan);
+    selectEnumColumns(engine, scan);
     engine.runWithScan(
-        formatView(scan.selectSql()),
+        formatViews(scan),
         scan.file(),
         scan.filters(),
         () -> {
@@ -102,6 +109,25 @@ final class SplitInputView {
           scan.file(),
           sourceExchange == null ? window : window.renameColumns(sourceExchange::toStoredName));
     }
+  }
+
+  private void selectEnumColumns(BatchEngine engine, FunctionScan scan) {
+    Set<String> candidateNames = plan.getEnumCandidates(splitInput);
+    if (!candidateNames.isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
+      scan.selectEnumColumns(candidateNames, smallInputs.listLabels(engine.getEngine()));
+    }
+  }
+
+  /**
+   * DuckDB joins ENUMs without a cast only if they have one type, so the small inputs get it too.
+   */
+  private String formatViews(FunctionScan scan) {
+    List<String> statements = new ArrayList<>(List.of(formatView(scan.formatSelect())));
+    List<String> labels = scan.file().getEnumColumns().labels();
+    if (!labels.isEmpty()) {
+      statements.addAll(smallInputs.formatViews(Sql.formatEnumType(labels)));
+    }
+    return String.join("; ", statements);
   }
 
   private String formatView(String fetchedSql) {

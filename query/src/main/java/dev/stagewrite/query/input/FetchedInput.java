@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.SchemaElement;
@@ -32,7 +33,18 @@ public final class FetchedInput implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** The files that have one schema. */
-  private record Scan(String selectList, List<Path> paths, List<CopiedRowGroup> rowGroups) {}
+  private record Scan(
+      Map<String, String> conversions, List<Path> paths, List<CopiedRowGroup> rowGroups) {
+    String formatSelect(String sourceSql, Set<String> unconvertedColumns) {
+      StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
+      conversions.forEach(
+          (name, conversion) ->
+              selectList.add(
+                  (unconvertedColumns.contains(name) ? "" : conversion + " AS ")
+                      + Sql.quoteIdentifier(name)));
+      return "SELECT " + selectList + " FROM " + sourceSql;
+    }
+  }
 
   /** A local file that holds all rows of an input. */
   public record LocalFile(Path path, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {}
@@ -44,14 +56,14 @@ public final class FetchedInput implements AutoCloseable {
   }
 
   void addFile(
-      String selectList,
+      Map<String, String> conversions,
       List<SchemaElement> schema,
       List<CopiedRowGroup> rowGroups,
       ScratchFile file) {
     files.add(file);
     Scan scan =
         scans.computeIfAbsent(
-            schema, key -> new Scan(selectList, new ArrayList<>(), new ArrayList<>()));
+            schema, key -> new Scan(conversions, new ArrayList<>(), new ArrayList<>()));
     scan.paths().add(file.getPath());
     scan.rowGroups().addAll(rowGroups);
   }
@@ -66,10 +78,14 @@ public final class FetchedInput implements AutoCloseable {
         new LocalFile(files.get(0).getPath(), scan.getKey(), scan.getValue().rowGroups()));
   }
 
-  /** As {@link #getSelectSql}, where {@code functionSql} returns the rows of {@code file}. */
-  public String formatSelectFrom(LocalFile file, String functionSql) {
+  /**
+   * As {@link #getSelectSql}, where {@code functionSql} returns the rows of {@code file}. The
+   * {@code unconvertedColumns} keep the function's types.
+   */
+  public String formatSelectFrom(
+      LocalFile file, String functionSql, Set<String> unconvertedColumns) {
     return addPlaceholders(
-        "SELECT " + requireNonNull(scans.get(file.schema())).selectList() + " FROM " + functionSql);
+        requireNonNull(scans.get(file.schema())).formatSelect(functionSql, unconvertedColumns));
   }
 
   /** Returns the input's filters with parsed constants. */
@@ -124,11 +140,9 @@ public final class FetchedInput implements AutoCloseable {
     return scans.values().stream()
         .map(
             scan ->
-                "SELECT "
-                    + scan.selectList()
-                    + " FROM read_parquet("
-                    + Sql.quoteList(scan.paths())
-                    + ", hive_partitioning = false)")
+                scan.formatSelect(
+                    "read_parquet(" + Sql.quoteList(scan.paths()) + ", hive_partitioning = false)",
+                    Set.of()))
         .collect(Collectors.joining(" UNION ALL "));
   }
 

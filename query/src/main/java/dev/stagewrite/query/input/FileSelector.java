@@ -10,10 +10,10 @@ import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
@@ -138,8 +138,8 @@ final class FileSelector {
     return adapted;
   }
 
-  /** Returns the expressions that convert a copy's columns to the needed columns of the input. */
-  String formatSelectList(FileSelection selection) {
+  /** Returns, for each needed column of the input, the expression that computes it from a copy. */
+  Map<String, String> formatConversions(FileSelection selection) {
     Map<String, String> expressions = new HashMap<>();
     selection
         .constants()
@@ -147,22 +147,22 @@ final class FileSelector {
             constant -> expressions.put(constant.name(), Sql.quoteIdentifier(constant.name())));
     Map<String, ParquetField> fields = new HashMap<>();
     selection.fields().forEach(field -> fields.put(field.getRoot().getName(), field));
-    StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
+    Map<String, String> conversions = new LinkedHashMap<>();
     for (Column column : input.columns()) {
       if (columnNames.contains(column.name())) {
         ParquetField field = fields.get(column.name());
-        selectList.add(
+        conversions.put(
+            column.name(),
             "CAST("
                 + (field == null
                     ? expressions.getOrDefault(column.name(), "NULL")
                     : formatValue(field, column))
                 + " AS "
                 + column.type()
-                + ") AS "
-                + Sql.quoteIdentifier(column.name()));
+                + ")");
       }
     }
-    return selectList.toString();
+    return conversions;
   }
 
   /** A cast of an instant to a timestamp would apply the time zone. */

@@ -111,7 +111,7 @@ public final class InputFetcher {
         for (List<FileSelection> selections : selectionsBySchema.values()) {
           ParquetAssembler assembler = new ParquetAssembler(selections);
           fetched.addFile(
-              selector.formatSelectList(selections.get(0)),
+              selector.formatConversions(selections.get(0)),
               selections.get(0).getSchema(),
               assembler.getRowGroups(),
               writeFile(assembler));

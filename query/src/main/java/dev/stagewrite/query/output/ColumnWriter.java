@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.apache.iceberg.types.Type;
 import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until a page
@@ -20,6 +21,10 @@ final class ColumnWriter {
   private final LeafColumn column;
   private final PageScratch scratch;
   private final boolean isIntermediate;
+
+  /** If this is set, {@link #values} and {@link #dictionary} hold indexes into it. */
+  private @Nullable ValueBuffer enumLabels;
+
   private ValueBuffer values;
   private ByteSink repetitionLevels = new ByteSink();
 
@@ -41,7 +46,7 @@ final class ColumnWriter {
 
   private void startChunk() {
     chunk = new ColumnChunk(column, scratch, isIntermediate);
-    dictionary = new ValueDictionary(column.isBinary());
+    dictionary = new ValueDictionary(values.isBinary());
     isDictionaryOpen =
         isIntermediate ? column.isBinary() : column.type().typeId() != Type.TypeID.BOOLEAN;
   }
@@ -62,8 +67,13 @@ final class ColumnWriter {
         + definitionLevels.getBytes().length;
   }
 
-  /** Appends the entries of whole rows. */
+  /** Appends the entries of whole rows. {@code reader} is the same in every call. */
   void writeEntries(VectorReader reader, Entries entries) {
+    if (enumLabels == null && reader.getEnumLabels() != null) {
+      enumLabels = reader.getEnumLabels();
+      values = new ValueBuffer(false);
+      startChunk();
+    }
     reader.readValues(entries, values);
     if (column.maximumRepetitionLevel() > 0) {
       repetitionLevels.writeBytes(entries.repetitionLevels(), 0, entries.count());
@@ -94,7 +104,7 @@ final class ColumnWriter {
 
   void releaseBuffers() {
     flushPage();
-    values = new ValueBuffer(column.isBinary());
+    values = new ValueBuffer(values.isBinary());
     repetitionLevels = new ByteSink();
     definitionLevels = new ByteSink();
   }
@@ -149,7 +159,9 @@ final class ColumnWriter {
           default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
         };
     long[] ids = scratch.reserveNumbers(values.getCount());
-    if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES
+    if (enumLabels != null) {
+      dictionary.encodeValues(values, ids, Integer.MAX_VALUE);
+    } else if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES
         || !dictionary.encodeValues(values, ids, maximumCount)) {
       dictionary.freeze(previousCount);
       isDictionaryOpen = false;
@@ -189,7 +201,10 @@ final class ColumnWriter {
   ColumnChunk finishChunk() {
     flushPage();
     ColumnChunk finished = chunk;
-    finished.addDictionaryPage(dictionary.getValues());
+    finished.addDictionaryPage(
+        enumLabels == null
+            ? dictionary.getValues()
+            : enumLabels.selectValues(dictionary.getValues()));
     startChunk();
     return finished;
   }

@@ -129,6 +129,15 @@ final class ValueBuffer {
     }
   }
 
+  /** Returns the value at each of the numbers in {@code indexes}. */
+  ValueBuffer selectValues(ValueBuffer indexes) {
+    ValueBuffer selected = new ValueBuffer(isBinary());
+    for (int position = 0; position < indexes.count; position++) {
+      selected.addValue(this, (int) indexes.words[position]);
+    }
+    return selected;
+  }
+
   /**
    * Writes the bytes of a string, and up to 12 bytes of padding after them. Returns the offset of
    * its end.

@@ -4,12 +4,11 @@ import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.EnumLayout;
 import dev.stagewrite.query.engine.NativeFunction;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -27,12 +26,13 @@ final class VectorReader {
   private final String sourceName;
   private final boolean isUnsigned;
   private final boolean isString;
-  private final List<byte[]> enumLabels = new ArrayList<>();
+  private final @Nullable ValueBuffer enumLabels;
   private final int fixedLength;
   private final boolean isUuid;
   private int widthBytes;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private int[] integers = new int[0];
+  private byte[] bytes = new byte[0];
   private boolean hasOnlyInlineStrings;
 
   /** A null {@code source} has only NULL values. */
@@ -43,6 +43,7 @@ final class VectorReader {
     sourceName = source == null ? "NULL" : source.name();
     isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
     isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);
+    enumLabels = sourceName.equals("ENUM") ? new ValueBuffer(true) : null;
     widthBytes =
         switch (sourceName) {
           case "BOOLEAN", "TINYINT", "UTINYINT" -> 1;
@@ -61,24 +62,30 @@ final class VectorReader {
     return column;
   }
 
+  /** Returns null unless the source is an ENUM. The labels are loaded with the first vector. */
+  @Nullable ValueBuffer getEnumLabels() {
+    return enumLabels;
+  }
+
   /** Binds the vector of the current chunk, and returns the size of its values in bytes. */
   long loadVector(ByteBuffer vector, int count, long @Nullable [] validity) {
-    if (sourceName.equals("ENUM") && enumLabels.isEmpty()) {
-      loadEnumLabels(vector);
+    if (enumLabels != null && enumLabels.getCount() == 0) {
+      loadEnumLabels(vector, enumLabels);
     }
     data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * count);
     return data.capacity() + (isString ? sumExternalStringBytes(count, validity) : 0);
   }
 
-  private void loadEnumLabels(ByteBuffer vector) {
+  private void loadEnumLabels(ByteBuffer vector, ValueBuffer labels) {
     ByteBuffer type = NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector);
     long labelCount = NativeFunction.ENUM_DICTIONARY_SIZE.callForLong(type);
     for (long index = 0; index < labelCount; index++) {
-      enumLabels.add(
-          (byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index)));
+      byte[] label =
+          (byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index));
+      labels.addBytes(label, 0, label.length);
     }
     NativeFunction.DESTROY_LOGICAL_TYPE.call(type);
-    widthBytes = labelCount <= 0xff ? 1 : labelCount <= 0xffff ? 2 : 4;
+    widthBytes = EnumLayout.getWidthBytes(labelCount);
   }
 
   private long sumExternalStringBytes(int count, long @Nullable [] validity) {
@@ -102,7 +109,10 @@ final class VectorReader {
     return sizeBytes;
   }
 
-  /** Appends the values of the entries that are not NULL. */
+  /**
+   * Appends the values of the entries that are not NULL. A {@code target} of numbers receives an
+   * ENUM as the indexes of its labels.
+   */
   void readValues(Entries entries, ValueBuffer target) {
     int start = target.getCount();
     if (isString) {
@@ -158,6 +168,15 @@ final class VectorReader {
       data.asIntBuffer().get(entries.indexes()[0], integers, 0, count);
       for (int index = 0; index < count; index++) {
         words[start + index] = integers[index];
+      }
+      return start + count;
+    }
+    if (entries.isDense() && widthBytes == 1) {
+      bytes = bytes.length < count ? new byte[count] : bytes;
+      data.get(entries.indexes()[0], bytes, 0, count);
+      int mask = isUnsigned ? 0xff : -1;
+      for (int index = 0; index < count; index++) {
+        words[start + index] = bytes[index] & mask;
       }
       return start + count;
     }
@@ -234,9 +253,8 @@ final class VectorReader {
 
   /** Appends an enum's label, or the big-endian bytes of a UUID or a wide decimal. */
   private void readAsBinary(int index, ValueBuffer target) {
-    if (!enumLabels.isEmpty()) {
-      byte[] label = enumLabels.get((int) readNumber(index));
-      target.addBytes(label, 0, label.length);
+    if (enumLabels != null) {
+      target.addValue(enumLabels, (int) readNumber(index));
       return;
     }
     long low = widthBytes == 16 ? data.getLong(16 * index) : readNumber(index);

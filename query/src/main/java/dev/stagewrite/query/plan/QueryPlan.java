@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param columnsRead the columns that the query needs, by input name
  * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without
  *     it
+ * @param enumCandidates the text columns that a batch may read as one ENUM type, by input name; the
+ *     result is the same without them
  */
 public record QueryPlan(
     String sql,
@@ -43,6 +45,7 @@ public record QueryPlan(
     Map<String, Set<String>> columnsRead,
     @Nullable Exchange exchange,
     @Nullable FirstRankWindow firstRankWindow,
+    @Nullable Map<String, Set<String>> enumCandidates,
     long targetFileSizeBytes,
     List<String> checks) {
   /** Returns the query plan of a job. */
@@ -82,5 +85,10 @@ public record QueryPlan(
   /** Returns the columns of {@code input} that the query needs. */
   public Set<String> getColumnsRead(PinnedInput input) {
     return requireNonNull(columnsRead.get(input.name()));
+  }
+
+  /** Returns the columns of {@code input} that a batch may read as an ENUM. */
+  public Set<String> getEnumCandidates(PinnedInput input) {
+    return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
   }
 }

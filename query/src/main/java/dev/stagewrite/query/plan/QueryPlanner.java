@@ -147,6 +147,9 @@ public final class QueryPlanner {
             splitName != null && analysis.queryClass() == QueryClass.KEY_LOCAL
                 ? query.findFirstRankWindow(splitName).orElse(null)
                 : null,
+            division.exchange() == null && division.batches().size() > 1
+                ? query.findEnumCandidates(analysis.columnsRead())
+                : null,
             request.targetFileSizeBytes(),
             request.checks());
     return new JobDefinition(

@@ -97,7 +97,7 @@ class MalformedPageTest extends InputTestBase {
         ScanFunction function = new ScanFunction(fixture.engine)) {
       FunctionScan scan = FunctionScan.findScan(fetched, List.of(), false).orElseThrow();
       function.runWithFile(
-          scan.file(), scan.filters(), () -> rows.addAll(fixture.queryRows(scan.selectSql())));
+          scan.file(), scan.filters(), () -> rows.addAll(fixture.queryRows(scan.formatSelect())));
     }
     return rows;
   }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,7 +71,7 @@ class ScanPropertyTest extends InputTestBase {
                   function.runWithFile(
                       scan.file(),
                       scan.filters(),
-                      () -> digests.add(queryDigest(scan.selectSql(), condition))));
+                      () -> digests.add(queryDigest(scan.formatSelect(), condition))));
     }
     return digests.stream().findFirst();
   }
@@ -94,6 +95,34 @@ class ScanPropertyTest extends InputTestBase {
             "ROW_GROUP_SIZE " + chooseElement(random, List.of(4096, 100_000)));
       }
       compareReaders("duckdb.parquet", random, seed);
+    }
+  }
+
+  @Test
+  void returnsOnlyColumnsWithSmallDictionariesAsAnEnum() throws IOException {
+    fixture.writeParquet(
+        "texts.parquet",
+        """
+        SELECT ['b', 'a', NULL][1 + v % 3] AS few, (v % 300)::VARCHAR AS two_bytes,
+          (v % 600)::VARCHAR AS many, v::VARCHAR AS plain, repeat('x', 101) AS long, few AS other
+        FROM range(60000) r(v)""");
+    try (FetchedInput fetched = fetchFile("texts.parquet", List.of())) {
+      FunctionScan scan = FunctionScan.findScan(fetched, List.of(), false).orElseThrow();
+      scan.selectEnumColumns(Set.of("few", "two_bytes", "many", "plain", "long"), Set.of("c"));
+      assertThat(scan.file().getEnumColumns().labels()).hasSize(303).endsWith("99", "a", "b", "c");
+      function.runWithFile(
+          scan.file(),
+          scan.filters(),
+          () -> {
+            assertThat(fixture.engine.describeQuery(scan.formatSelect()))
+                .filteredOn(column -> column.type().startsWith("ENUM"))
+                .extracting(Column::name)
+                .containsExactly("few", "two_bytes");
+            assertThat(
+                    queryDigest(
+                        "SELECT COLUMNS(*)::VARCHAR FROM (" + scan.formatSelect() + ")", "true"))
+                .isEqualTo(queryDigest(fetched.getSelectSql(), "true"));
+          });
     }
   }
 

@@ -51,12 +51,11 @@ final class ColumnFilter {
               .sorted(Arrays::compareUnsigned)
               .toArray(byte[][]::new);
       predicates.add(
-          (values, index) -> {
-            byte[] value = new byte[values.getLength(index)];
-            values.copyString(index, value, 0);
-            return acceptsPosition(
-                operator, Arrays.binarySearch(constants, value, Arrays::compareUnsigned));
-          });
+          (values, index) ->
+              acceptsPosition(
+                  operator,
+                  Arrays.binarySearch(
+                      constants, values.getString(index), Arrays::compareUnsigned)));
     } else {
       long[] constants =
           filter.values().stream()

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
@@ -25,6 +26,11 @@ final class ColumnReader implements AutoCloseable {
   private final PageInput dictionaryInput;
   private final Values blockValues;
   private final Values dictionary;
+  private final EnumColumns enumColumns;
+
+  /** For an ENUM column, the label index of each value of the dictionary. */
+  private final @Nullable Values labelIndexes;
+
   private final int[] ids;
   private final int[] levels;
 
@@ -53,8 +59,13 @@ final class ColumnReader implements AutoCloseable {
     input = new PageInput(channel, decompressor);
     levelInput = new PageInput(channel, decompressor);
     dictionaryInput = new PageInput(channel, decompressor);
-    blockValues = new Values(column);
-    dictionary = new Values(column);
+    blockValues = new Values(column.getVectorBytes());
+    dictionary = new Values(column.getVectorBytes());
+    enumColumns = file.getEnumColumns();
+    labelIndexes =
+        enumColumns.names().contains(column.getName())
+            ? new Values(enumColumns.getVectorBytes())
+            : null;
     ids = new int[(int) Math.min(ScanCursor.BLOCK_ROW_COUNT, file.getRowCount())];
     levels = new int[ids.length];
   }
@@ -67,8 +78,17 @@ final class ColumnReader implements AutoCloseable {
     return !filter.isEmpty();
   }
 
+  /** Returns the size of a value of {@link #getValues} in a vector. */
+  int getVectorBytes() {
+    return labelIndexes == null ? column.getVectorBytes() : enumColumns.getVectorBytes();
+  }
+
+  boolean returnsStrings() {
+    return column.isString() && labelIndexes == null;
+  }
+
   Values getValues() {
-    return isDictionaryBlock ? dictionary : blockValues;
+    return isDictionaryBlock ? requireNonNullElse(labelIndexes, dictionary) : blockValues;
   }
 
   int[] getIndexes() {
@@ -151,18 +171,25 @@ final class ColumnReader implements AutoCloseable {
     idDecoder = new HybridDecoder(input, input.readInteger(1));
     Page dictionaryPage = requireNonNull(page.dictionary());
     if (dictionaryOffset != dictionaryPage.bodyOffset()) {
-      dictionaryOffset = dictionaryPage.bodyOffset();
-
-      openBody(dictionaryInput, dictionaryPage, 0, page.codec());
-      dictionaryInput.requireBytes(dictionaryInput.countRemainingBytes());
-      new PlainDecoder(column, dictionaryInput)
-          .readValues(
-              dictionary, dictionaryPage.header().getDictionary_page_header().getNum_values());
-      filter.loadDictionary(dictionary);
-      isDictionaryInlineAscii =
-          column.isString()
-              && StringHeap.isInlineAscii(dictionary.getWords(), 0, dictionary.getCount());
+      loadDictionary(dictionaryPage);
     }
+  }
+
+  /** Makes {@code page} the current dictionary, and returns its values. */
+  Values loadDictionary(Page page) throws IOException {
+    dictionaryOffset = page.bodyOffset();
+    openBody(dictionaryInput, page, 0, page.codec());
+    dictionaryInput.requireBytes(dictionaryInput.countRemainingBytes());
+    new PlainDecoder(column, dictionaryInput)
+        .readValues(dictionary, page.header().getDictionary_page_header().getNum_values());
+    filter.loadDictionary(dictionary);
+    isDictionaryInlineAscii =
+        column.isString()
+            && StringHeap.isInlineAscii(dictionary.getWords(), 0, dictionary.getCount());
+    if (labelIndexes != null) {
+      enumColumns.translateDictionary(dictionary, labelIndexes);
+    }
+    return dictionary;
   }
 
   private void decodeRows(int rowCount) throws IOException {

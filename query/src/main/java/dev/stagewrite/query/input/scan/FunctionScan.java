@@ -6,13 +6,10 @@ import dev.stagewrite.query.input.RangeFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/**
- * An input as the {@link ScanFunction} reads it.
- *
- * @param selectSql a SELECT of the same columns as {@link FetchedInput#getSelectSql}
- */
-public record FunctionScan(String selectSql, ScanFile file, List<RowFilter> filters) {
+/** An input as the {@link ScanFunction} reads it. */
+public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> filters) {
   /**
    * Returns the scan of {@code input}, if that is one local file that the function supports.
    *
@@ -35,9 +32,22 @@ public record FunctionScan(String selectSql, ScanFile file, List<RowFilter> filt
     if (local == null || (needsFilter && filters.isEmpty())) {
       return Optional.empty();
     }
-    String selectSql = input.formatSelectFrom(local, ScanFunction.CALL_SQL);
     return ScanFile.indexPages(local.path(), local.schema(), local.rowGroups())
         .filter(file -> !needsFilter || file.isFasterWithFilters(filters))
-        .map(file -> new FunctionScan(selectSql, file, filters));
+        .map(file -> new FunctionScan(input, file, filters));
+  }
+
+  /**
+   * Makes the scan return some of {@code candidateNames} as one ENUM, which also has {@code
+   * otherLabels}.
+   */
+  public void selectEnumColumns(Set<String> candidateNames, Set<String> otherLabels) {
+    file.setEnumColumns(EnumColumns.chooseColumns(file, candidateNames, otherLabels));
+  }
+
+  /** Returns a SELECT of the columns of {@link FetchedInput#getSelectSql}. */
+  public String formatSelect() {
+    return input.formatSelectFrom(
+        input.findOnlyFile().orElseThrow(), ScanFunction.CALL_SQL, file.getEnumColumns().names());
   }
 }

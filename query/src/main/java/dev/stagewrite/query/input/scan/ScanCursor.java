@@ -50,9 +50,9 @@ final class ScanCursor implements AutoCloseable {
     skippedRows = file.getSkippedRows();
     chunkCapacity = (int) Math.min(NativeFunction.VECTOR_SIZE.callForLong(), rowCount);
     filteredRows = new int[(int) Math.min(BLOCK_ROW_COUNT, rowCount)];
-    for (ScanColumn column : file.getColumns()) {
-      readers.add(new ColumnReader(channel, decompressor, file, readers.size(), filters));
-      writers.add(new VectorWriter(column, chunkCapacity));
+    for (int index = 0; index < file.getColumns().size(); index++) {
+      readers.add(new ColumnReader(channel, decompressor, file, index, filters));
+      writers.add(new VectorWriter(readers.get(index), chunkCapacity));
     }
     readersInFilterOrder = new ArrayList<>(readers);
     readersInFilterOrder.sort(Comparator.comparing(reader -> !reader.hasFilters()));

@@ -38,6 +38,7 @@ public final class ScanFile {
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private BitSet skippedRows = new BitSet();
+  private EnumColumns enumColumns = EnumColumns.NONE;
   private long rowCount;
   private int pageCount;
 
@@ -205,7 +206,7 @@ public final class ScanFile {
 
   /** Returns whether a view that was created for this file can also read {@code other}. */
   public boolean hasSameColumns(ScanFile other) {
-    return columns.equals(other.columns);
+    return columns.equals(other.columns) && enumColumns.equals(other.enumColumns);
   }
 
   Path getPath() {
@@ -222,6 +223,14 @@ public final class ScanFile {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  void setEnumColumns(EnumColumns enumColumns) {
+    this.enumColumns = enumColumns;
+  }
+
+  public EnumColumns getEnumColumns() {
+    return enumColumns;
   }
 
   /** Sets the rows that a scan leaves out. */

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.LogicalTypes;
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,16 +28,26 @@ public final class ScanFunction implements AutoCloseable {
   /** The SQL that returns the rows of the current file. */
   public static final String CALL_SQL = NAME + "()";
 
+  private final Engine engine;
   private final PageDecompressor decompressor = new PageDecompressor();
   private final List<ScanCursor> cursors = new ArrayList<>();
   private @Nullable ScanFile file;
+  private @Nullable DuckDBLogicalType enumType;
   private List<RowFilter> filters = List.of();
 
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private @Nullable StagewriteException failure;
 
+  /** The result columns for which a query was bound. */
+  private record Signature(List<ScanColumn> columns, EnumColumns enumColumns) {
+    static Signature of(ScanFile file) {
+      return new Signature(file.getColumns(), file.getEnumColumns());
+    }
+  }
+
   /** Registers the function in {@code engine}. */
   public ScanFunction(Engine engine) {
+    this.engine = engine;
     try {
       new Callbacks().registerFunction(engine.getConnection(), NAME, ScanCursor.class);
     } catch (SQLException e) {
@@ -51,12 +63,16 @@ public final class ScanFunction implements AutoCloseable {
     file = scannedFile;
     filters = rowFilters;
     failure = null;
-    try {
+    List<String> labels = scannedFile.getEnumColumns().labels();
+    try (DuckDBLogicalType type =
+        labels.isEmpty() ? null : LogicalTypes.createType(engine, Sql.formatEnumType(labels))) {
+      enumType = type;
       statements.run();
     } catch (StagewriteException e) {
       throw failure == null ? e : failure;
     } finally {
       file = null;
+      enumType = null;
       closeCursors();
     }
   }
@@ -88,17 +104,21 @@ public final class ScanFunction implements AutoCloseable {
     }
   }
 
-  private final class Callbacks implements StagewriteTableFunction<List<ScanColumn>, ScanCursor> {
+  private final class Callbacks implements StagewriteTableFunction<Signature, ScanCursor> {
     @Override
-    public List<ScanColumn> bind(DuckDBTableFunctionBindInfo info) throws SQLException {
+    public Signature bind(DuckDBTableFunctionBindInfo info) throws SQLException {
       ScanFile boundFile = requireNonNull(file);
       for (ScanColumn column : boundFile.getColumns()) {
-        try (DuckDBLogicalType type = column.createLogicalType()) {
-          info.addResultColumn(column.getName(), type);
+        if (boundFile.getEnumColumns().names().contains(column.getName())) {
+          info.addResultColumn(column.getName(), requireNonNull(enumType));
+        } else {
+          try (DuckDBLogicalType type = column.createLogicalType()) {
+            info.addResultColumn(column.getName(), type);
+          }
         }
       }
       info.setCardinality(boundFile.getRowCount(), false);
-      return boundFile.getColumns();
+      return Signature.of(boundFile);
     }
 
     @Override
@@ -106,7 +126,7 @@ public final class ScanFunction implements AutoCloseable {
       return recordFailure(
           () -> {
             ScanFile scannedFile = requireNonNull(file);
-            if (!scannedFile.getColumns().equals(info.getBindData())) {
+            if (!Signature.of(scannedFile).equals(info.getBindData())) {
               throw new IllegalStateException("The query was prepared for other columns");
             }
             ScanCursor cursor = new ScanCursor(scannedFile, filters, decompressor);

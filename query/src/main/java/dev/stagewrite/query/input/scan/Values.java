@@ -15,8 +15,9 @@ final class Values {
   private int count;
   private byte[] stringBytes = new byte[0];
 
-  Values(ScanColumn column) {
-    wordsPerValue = column.getVectorBytes() == 16 ? 2 : 1;
+  /** {@code vectorBytes} is the size of a value in a vector. */
+  Values(int vectorBytes) {
+    wordsPerValue = vectorBytes == 16 ? 2 : 1;
   }
 
   /** Discards the values, and returns the words that the caller fills with {@code newCount}. */
@@ -61,6 +62,12 @@ final class Values {
 
   int getLength(int index) {
     return (int) words[2 * index];
+  }
+
+  byte[] getString(int index) {
+    byte[] value = new byte[getLength(index)];
+    copyString(index, value, 0);
+    return value;
   }
 
   void copyString(int index, byte[] target, int offset) {

@@ -15,11 +15,11 @@ final class VectorWriter {
   private int rowCount;
   private boolean hasNulls;
 
-  VectorWriter(ScanColumn column, int capacity) {
-    widthBytes = column.getVectorBytes();
+  VectorWriter(ColumnReader reader, int capacity) {
+    widthBytes = reader.getVectorBytes();
     words = new long[widthBytes == 16 ? 2 * capacity : capacity];
     validity = new long[(capacity + 63) / 64];
-    strings = column.isString() ? new StringHeap(capacity) : null;
+    strings = reader.returnsStrings() ? new StringHeap(capacity) : null;
   }
 
   long getStringSizeBytes() {

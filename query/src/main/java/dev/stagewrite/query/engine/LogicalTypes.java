@@ -1,0 +1,39 @@
+package dev.stagewrite.query.engine;
+
+import java.lang.reflect.Constructor;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBPreparedStatement;
+
+/** Creates the types for which the JDBC driver has no factory. */
+public final class LogicalTypes {
+  private LogicalTypes() {}
+
+  /** Returns the type that {@code sqlType} names. No other statement of the engine may be open. */
+  public static DuckDBLogicalType createType(Engine engine, String sqlType) {
+    try (DuckDBPreparedStatement statement =
+            engine.getConnection().prepare("SELECT CAST(NULL AS " + sqlType + ")");
+        DuckDBChunkedResult result = statement.query()) {
+      Constructor<DuckDBLogicalType> constructor =
+          DuckDBLogicalType.class.getDeclaredConstructor(ByteBuffer.class);
+      constructor.setAccessible(true);
+      if (!(NativeFunction.FETCH_CHUNK.call(NativeFunction.getResultPointer(result))
+          instanceof ByteBuffer chunk)) {
+        throw new SQLException("The query for a type was interrupted");
+      }
+      try {
+        return constructor.newInstance(
+            NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(
+                NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, 0L)));
+      } finally {
+        NativeFunction.DESTROY_DATA_CHUNK.call(chunk);
+      }
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot create a DuckDBLogicalType", e);
+    }
+  }
+}
