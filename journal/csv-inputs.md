@@ -35,6 +35,15 @@ columns: `SELECT *`, `count(*)`, `ports p(a, b)`, `#1`, `IN (FROM ports)`, and
 | Bind the query again with renamed columns (chosen) | Exact: it fails or changes if and only if a name is used |
 
 The second binding runs only for a file whose values do not show the header. `SELECT *` stays accepted when the
-output table has those columns, so existing nightly jobs continue, or when the first row alone is written
-like SQL identifiers. That last rule is a heuristic: `unknown` above `Hamburg` passes it. It is limited to queries
-in which the row becomes the table's column names, where the mistake is visible.
+output table has those columns, so existing nightly jobs continue.
+
+Three further rules were released, and each lost a row in `CsvHeaderTest`, so they were removed:
+
+| The first row was the header if | Counterexample |
+|---|---|
+| It alone is written like SQL identifiers | `unknown,none` above `Hamburg,Germany`. The guess was that such column names would be noticed |
+| Several files start with it | Two daily exports of one sorted list |
+| Any word is above a column of numbers | `Rotterdam,N/A` above `Hamburg,15`. Placeholders no longer count |
+
+A headerless file whose only non-numeric value in a column is another word, in its first row, is still read as having a header.
+Without that rule, `SELECT *` into a new table would refuse every CSV file.

@@ -31,7 +31,6 @@ public final class CsvSource implements InputSource {
   private final PinnedInput input;
   private final Payload content;
   private final boolean hasDistinctHeader;
-  private final boolean hasIdentifierHeader;
 
   CsvSource(
       ObjectStore store,
@@ -59,9 +58,7 @@ public final class CsvSource implements InputSource {
         }
         parser.addFile(file.location(), copyPath);
       }
-      // All files start with the same row.
-      hasDistinctHeader = files.size() > 1 || parser.hasDistinctHeader();
-      hasIdentifierHeader = parser.hasIdentifierHeader();
+      hasDistinctHeader = parser.hasDistinctHeader();
       String sql = parser.formatTypedSelect(name);
       engine.execute(
           "COPY ("
@@ -106,8 +103,7 @@ public final class CsvSource implements InputSource {
   public void checkHeader(
       BooleanSupplier usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
     List<String> names = input.columns().stream().map(Column::name).toList();
-    boolean namesResultColumns =
-        resultNames.containsAll(names) && (hasIdentifierHeader || tableNames.containsAll(names));
+    boolean namesResultColumns = resultNames.containsAll(names) && tableNames.containsAll(names);
     if (!hasDistinctHeader && !namesResultColumns && !usesColumnNames.getAsBoolean()) {
       throw StagewriteException.ofInvalidInput(
           "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. If it is data, add a header row. If it is the header, use one of its column names in the query, as in (SELECT %s FROM %s)",

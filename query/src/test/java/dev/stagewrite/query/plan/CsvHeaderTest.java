@@ -47,6 +47,22 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
+  void refusesFirstRowThatOnlyLooksLikeColumnNames() {
+    fixture.addCsvInput("ports", "unknown,none\n" + ROWS);
+    assertAmbiguous("FROM ports", "[unknown, none]");
+    for (String placeholder : List.of("N/A", "NULL", "\\N", "-")) {
+      fixture.addCsvInput("ports", "Rotterdam," + placeholder + "\nHamburg,15\n");
+      assertAmbiguous("FROM ports", "[Rotterdam, " + placeholder + "]");
+    }
+  }
+
+  @Test
+  void refusesFilesThatStartWithTheSameDataRow() {
+    fixture.addCsvInput("ports", ROWS, ROWS);
+    assertAmbiguous("FROM ports", "[Rotterdam, Netherlands]");
+  }
+
+  @Test
   void acceptsHeaderWhoseNamesTheQueryUses() {
     fixture.addCsvInput("ports", "Port,Country\n" + ROWS);
     for (String sql :
@@ -63,8 +79,6 @@ class CsvHeaderTest extends QueryTestBase {
 
   @Test
   void acceptsHeaderThatDiffersFromTheRows() {
-    fixture.addCsvInput("ports", "port,country\n" + ROWS);
-    fixture.runAndCompare(fixture.createRequest("FROM ports"), 1);
     fixture.addCsvInput("ports", "Port,Zip\nRotterdam,03011\nHamburg,20457\n");
     fixture.runAndCompare(fixture.createRequest("SELECT count(*) AS port_count FROM ports"), 1);
   }

@@ -110,10 +110,14 @@ final class QueryFixture implements AutoCloseable {
   }
 
   /** Stores {@code text} as a CSV file, which becomes the input {@code name}. */
-  void addCsvInput(String name, String text) {
-    Location location = BUCKET.resolve("inputs/" + name + ".csv");
-    store.putObject(location, Payload.of(text.getBytes(UTF_8)), WriteCondition.NONE);
-    setInput(name, location);
+  void addCsvInput(String name, String... fileContents) {
+    List<Location> locations = new ArrayList<>();
+    for (String text : fileContents) {
+      Location location = BUCKET.resolve("inputs/" + locations.size() + "-" + name + ".csv");
+      store.putObject(location, Payload.of(text.getBytes(UTF_8)), WriteCondition.NONE);
+      locations.add(location);
+    }
+    inputs.put(name, locations);
   }
 
   void setInput(String name, Location location) {

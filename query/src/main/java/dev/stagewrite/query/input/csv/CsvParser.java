@@ -37,7 +37,10 @@ public final class CsvParser implements AutoCloseable {
   /** Matches numbers, dates, times and booleans in any spelling. */
   private static final String VALUE_PATTERN = "(?i)[-+−(]?[0-9][-+0-9.,/: TZE)]*|true|false";
 
-  private static final String IDENTIFIER_PATTERN = "[a-z][a-z0-9_]*";
+  /** Matches the usual placeholders for a missing value, and any cell without a letter. */
+  private static final String PLACEHOLDER_PATTERN =
+      "(?i)#?n[/.]?a\\.?|nan|nil|none|null|\\\\N|unknown|missing|tb[acd]|\\P{L}*";
+
   private static final int MAXIMUM_COLUMN_COUNT = 2000;
   private static final int MAXIMUM_MESSAGE_LENGTH = 2000;
   private static final int SAMPLE_ROW_COUNT = 100;
@@ -211,7 +214,7 @@ public final class CsvParser implements AutoCloseable {
    */
   public boolean hasDistinctHeader() {
     return columnNames.stream()
-        .filter(name -> !name.matches(VALUE_PATTERN))
+        .filter(name -> !name.matches(VALUE_PATTERN) && !name.matches(PLACEHOLDER_PATTERN))
         .anyMatch(
             name ->
                 engine
@@ -223,17 +226,6 @@ public final class CsvParser implements AutoCloseable {
                                 TEXT_TABLE),
                         row -> row.getBoolean(1))
                     .get(0));
-  }
-
-  /** Returns whether the header is the only row in which every cell is a lowercase identifier. */
-  public boolean hasIdentifierHeader() {
-    return columnNames.stream().allMatch(name -> name.matches(IDENTIFIER_PATTERN))
-        && engine
-            .query(
-                "FROM %s WHERE regexp_full_match(COLUMNS(*), %s) LIMIT 1"
-                    .formatted(TEXT_TABLE, Sql.quoteLiteral(IDENTIFIER_PATTERN)),
-                row -> true)
-            .isEmpty();
   }
 
   /** Returns a SELECT of all rows in which each column has the type that all of its values have. */
