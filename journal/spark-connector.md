@@ -18,6 +18,41 @@ rows. `ExecutorFaultTest` keeps that as its control.
 | Set them for the write and restore them | Races with concurrent writes in the session. |
 | **Set them unless the user has, and refuse two stage attempts if the user turned them off** | Chosen. The cost is a per-row checksum in the session's later shuffles, which was not measured. |
 
+### Earlier stages, caches and broadcasts
+
+That guard compared the stage attempts of the writing stage only. `ShuffleRecomputationTest` loses a shuffle's outputs at other
+points. Of 2,000 distinct rows, the guard published:
+
+| The shuffle's reader | Rows | Distinct |
+|---|---|---|
+| An earlier stage | 1,999 | 1,622 |
+| A broadcast | 1,945 | 1,593 |
+| A scalar subquery | 1,620 | 1,620 |
+| A cache that lost one partition before the write | 1,991 | 1,633 |
+| The same, **with** checksums | 1,990 | 1,620 |
+
+The last row was unexpected. In 4.1.3, `DAGScheduler.rollbackSucceedingStages` clears the map outputs of active jobs, and no cached block.
+
+| Option | Verdict |
+|---|---|
+| A `SparkListener` | Its queue drops events, and it misses a loss before the write. |
+| The attempts of the scheduler's stages | Adaptive execution runs each shuffle as a job, whose stages are dropped when it ends. |
+| Refuse every plan with an unchecked shuffle | Refuses every RDD shuffle and most cached joins, also without a failure. |
+| **The task ids in `MapOutputTrackerMaster`** | Chosen. The scheduler updates it synchronously, and it keeps each partition's current output, last lost output and checksum mismatch while the shuffle is reachable. |
+
+The costs: the refusal comes at the commit, not at the second attempt's first result. A deterministic query is also refused if
+an unchecked shuffle was recomputed between its readers, or lost an output below a cache. The tracker is internal to Spark, as the scheduler was.
+
+The tracker keeps no trace when a duplicate map task replaces an available output without checksums. By the source, executors then
+keep getting the serialized statuses from before the replacement, until an output is lost or migrated. That case was not tested.
+
+## Appends need a job id
+
+A generated id made each retry of an append a new append. An id derived from the query's plan would merge two intended appends
+of the same query, and Spark's application id changes with each retry. So the id is required, as in the command line. `save` is the
+only way to write: `CREATE TABLE ... USING`, `saveAsTable` and temporary views are refused, so `INSERT` has no target. The
+Java API and the coordinator's API already take the id as a required argument.
+
 ## A rerun after a lost driver
 
 A rerun may have another partition count, and its rows may be distributed differently, so no staged batch can be reused. It

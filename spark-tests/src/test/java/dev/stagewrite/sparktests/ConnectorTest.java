@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -225,6 +227,33 @@ final class ConnectorTest {
     createWriter(rows, "overwrite").option("target-file-size-bytes", 8000).save(table.toString());
     assertRows(rows);
     assertThat(countFiles(table, ".*parquet")).isGreaterThan(1);
+  }
+
+  @Test
+  void refusesAnAppendWithoutJobId() {
+    assertThatThrownBy(
+            () ->
+                createRows(0, 1).write().format("stagewrite").mode("append").save(table.toString()))
+        .hasMessageContaining("requires the option 'job-id'");
+    assertThat(countFiles(table, ".*")).isZero();
+  }
+
+  @Test
+  void refusesEveryWayToCreateATargetForSqlInserts() {
+    String source = " USING stagewrite OPTIONS (path '" + table + "', 'job-id' 'nightly')";
+    for (ThrowingCallable creation :
+        List.<ThrowingCallable>of(
+            () -> spark.sql("CREATE TABLE target (id BIGINT)" + source),
+            () -> spark.sql("CREATE TABLE target" + source + " AS SELECT 1 AS id"),
+            () ->
+                createWriter(createRows(0, 1), "append")
+                    .option("path", table.toString())
+                    .saveAsTable("target"))) {
+      assertThatThrownBy(creation).hasMessageContaining("supports only DataFrameWriter.save");
+    }
+    assertThatThrownBy(() -> spark.sql("CREATE TEMPORARY VIEW target (id BIGINT)" + source))
+        .hasMessageContaining("not a valid Spark SQL Data Source");
+    assertThat(spark.catalog().tableExists("target")).isFalse();
   }
 
   @Test

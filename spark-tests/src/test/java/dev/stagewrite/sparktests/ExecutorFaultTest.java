@@ -151,7 +151,7 @@ final class ExecutorFaultTest {
     assertThat(collectSortedJson(addFetchFailure(createRandomKey(), "control")))
         .isNotEqualTo(collectSortedJson(createRows()));
     assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write")))
-        .hasStackTraceContaining("has results of stage attempts 0 and ");
+        .hasStackTraceContaining("may have read two computations of shuffle");
     assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
   }
 

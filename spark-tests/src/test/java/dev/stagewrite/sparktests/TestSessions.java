@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -37,8 +38,10 @@ final class TestSessions {
             directory.resolve("iceberg-warehouse").toString());
   }
 
+  /** An append gets a unique job id, which the caller may replace. */
   static DataFrameWriter<Row> createWriter(Dataset<Row> rows, String mode) {
-    return rows.write().format("stagewrite").mode(mode);
+    DataFrameWriter<Row> writer = rows.write().format("stagewrite").mode(mode);
+    return mode.equals("append") ? writer.option("job-id", UUID.randomUUID().toString()) : writer;
   }
 
   static String readPointer(Path table) {

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -39,7 +40,6 @@ final class JobWrite implements BatchWrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobWrite.class);
   private static final int COLLECTOR_THREAD_COUNT = 64;
   private final JobRequest request;
-  private final StageAttemptGuard guard;
   private final String jobId;
   private final String writeId = UUID.randomUUID().toString();
   private final ExecutorService collectorPool =
@@ -48,11 +48,11 @@ final class JobWrite implements BatchWrite {
   private volatile @Nullable RunningJob runningJob;
 
   /** {@code stageAttempts} holds the accepted attempt of each partition. */
-  private record RunningJob(Job job, Committer committer, AtomicIntegerArray stageAttempts) {}
+  private record RunningJob(
+      Job job, Committer committer, AtomicIntegerArray stageAttempts, ShuffleGraph shuffles) {}
 
-  JobWrite(JobRequest request, StageAttemptGuard guard) {
+  JobWrite(JobRequest request) {
     this.request = request;
-    this.guard = guard;
     this.jobId = request.options().jobId();
   }
 
@@ -73,7 +73,8 @@ final class JobWrite implements BatchWrite {
             job,
             new Committer(
                 job, index -> TaskResult.formatGeneration(writeId, stageAttempts.get(index))),
-            stageAttempts);
+            stageAttempts,
+            new ShuffleGraph(RunningQuery.getPhysicalPlan()));
     LOGGER.info(
         "job={} table={} mode={} batchCount={} is open",
         jobId,
@@ -104,7 +105,6 @@ final class JobWrite implements BatchWrite {
   @Override
   public void onDataWriterCommit(WriterCommitMessage message) {
     TaskResult result = (TaskResult) message;
-    guard.checkStageAttempt(jobId, result.stageId(), result.stageAttempt());
     requireNonNull(runningJob).stageAttempts().set(result.batchIndex(), result.stageAttempt());
     collectorPool.execute(() -> collectFragment(result));
   }
@@ -129,6 +129,13 @@ final class JobWrite implements BatchWrite {
   @Override
   public void commit(WriterCommitMessage[] messages) {
     RunningJob running = requireNonNull(runningJob);
+    ShuffleGuard.checkShuffles(
+        jobId,
+        running.shuffles(),
+        Stream.of(messages)
+            .mapToLong(message -> ((TaskResult) message).taskId())
+            .min()
+            .orElseThrow());
     awaitCollection();
     try {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());

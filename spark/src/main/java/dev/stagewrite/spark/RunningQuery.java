@@ -5,29 +5,40 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.execution.datasources.v2.V2TableWriteExec;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Finds the scans of one table, through Iceberg's Spark runtime, in the running query. */
-final class QuerySources {
-  private QuerySources() {}
+/** Finds the running query's plan, and its scans of one table through Iceberg's Spark runtime. */
+final class RunningQuery {
+  private RunningQuery() {}
 
   /**
    * Returns the snapshot id that was current when each scan loaded {@code table}. Must run on the
    * query's thread. A scan behind an RDD or a checkpoint is not part of the plan.
    */
   static List<String> listSnapshotIds(Location table) {
-    String executionId =
-        SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
-    LogicalPlan plan = SQLExecution.getQueryExecution(Long.parseLong(executionId)).optimizedPlan();
-    return findRelations(plan)
+    return findRelations(getExecution().optimizedPlan())
         .map(relation -> relation.table().properties())
         .filter(properties -> table.uri().equals(properties.get("location")))
         .flatMap(properties -> Stream.ofNullable(properties.get("current-snapshot-id")))
         .toList();
+  }
+
+  /** Returns the plan of the rows that are being written. Must run on the query's thread. */
+  static SparkPlan getPhysicalPlan() {
+    return ((V2TableWriteExec) getExecution().executedPlan()).query();
+  }
+
+  private static QueryExecution getExecution() {
+    String executionId =
+        SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+    return SQLExecution.getQueryExecution(Long.parseLong(executionId));
   }
 
   private static Stream<DataSourceV2Relation> findRelations(LogicalPlan plan) {
@@ -43,6 +54,6 @@ final class QuerySources {
     return Stream.concat(
             CollectionConverters.asJava(plan.children()).stream(),
             CollectionConverters.asJava(plan.subqueries()).stream())
-        .flatMap(QuerySources::findRelations);
+        .flatMap(RunningQuery::findRelations);
   }
 }

@@ -1,41 +1,55 @@
 package dev.stagewrite.spark;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.spark.ShuffleGraph.Readers;
 import java.util.List;
-import org.apache.spark.SparkContext;
-import org.apache.spark.scheduler.DAGScheduler;
-import org.apache.spark.scheduler.ShuffleMapStage;
-import org.apache.spark.scheduler.Stage;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.ShuffleStatus;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.sql.internal.SQLConf;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Option;
 
 /**
- * Keeps two layouts of a shuffle out of one version.
+ * Keeps two computations of a shuffle out of one version.
  *
- * <p>After a fetch failure Spark recomputes the lost map outputs and only the unfinished
- * partitions. If the map is not deterministic, rows are then lost or duplicated. Spark 4.1 detects
- * this only with shuffle checksums, which are off by default. See journal/spark-connector.md.
+ * <p>Spark recomputes lost map outputs and reruns only the unfinished readers. If the map is not
+ * deterministic, rows are then lost or duplicated. The driver's map output tracker keeps the id of
+ * the task that wrote each output, and ids increase in launch order, so they show whether an output
+ * was written after its first reader started. See journal/spark-connector.md.
  */
-final class StageAttemptGuard {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StageAttemptGuard.class);
+final class ShuffleGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShuffleGuard.class);
   private static final List<String> CHECKSUM_SETTINGS =
       List.of(
           "spark.sql.shuffle.orderIndependentChecksum.enabled",
           "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch");
-  private final DAGScheduler scheduler = SparkContext.getOrCreate().dagScheduler();
-  private boolean areShufflesChecked;
-  private @Nullable Integer firstStageAttempt;
 
-  private StageAttemptGuard() {}
+  /**
+   * One map partition's output.
+   *
+   * @param taskId the task that wrote it last
+   * @param lostTaskId the last task whose output was lost, or {@code taskId} if none was
+   * @param hasChanged whether two of its computations had different checksums
+   */
+  private record MapOutput(long taskId, long lostTaskId, boolean wasLost, boolean hasChanged) {}
+
+  private ShuffleGuard() {}
 
   /**
    * Turns on each checksum setting that the user has not set. It stays on, because concurrent
    * writes share the session.
    */
-  static StageAttemptGuard protectSession(SQLConf configuration) {
+  static void enableChecksums(SQLConf configuration) {
     for (String setting : CHECKSUM_SETTINGS) {
       if (!configuration.contains(setting)) {
         LOGGER.info(
@@ -44,35 +58,98 @@ final class StageAttemptGuard {
         configuration.setConfString(setting, "true");
       }
     }
-    return new StageAttemptGuard();
   }
 
   /**
-   * Refuses the results of a second stage attempt, unless Spark verifies that both had the same
-   * input. Must run on the scheduler's thread.
+   * Throws unless all readers of each shuffle had the same input.
+   *
+   * @param firstWriteTaskId the lowest id of a task whose result Spark accepted
    */
-  synchronized void checkStageAttempt(String jobId, int stageId, int stageAttempt) {
-    if (firstStageAttempt == null) {
-      firstStageAttempt = stageAttempt;
-      // The scheduler drops a stage before it reports the stage's last result.
-      areShufflesChecked =
-          scheduler.stageIdToStage().get(stageId).exists(StageAttemptGuard::hasCheckedInputs);
-    } else if (firstStageAttempt != stageAttempt && !areShufflesChecked) {
-      throw StagewriteException.of(
-          ErrorCode.FAILURE,
-          "Job '%s' has results of stage attempts %d and %d, which may overlap or omit rows. Nothing was published. Run the write again, or let Spark verify recomputed shuffles by setting %s to true when the session starts. Spark never verifies a shuffle of the RDD API; call repartition(...) on the DataFrame after it",
-          jobId,
-          firstStageAttempt,
-          stageAttempt,
-          CHECKSUM_SETTINGS);
-    }
+  static void checkShuffles(String jobId, ShuffleGraph graph, long firstWriteTaskId) {
+    graph
+        .getReadersByShuffle()
+        .forEach(
+            (shuffle, readers) -> {
+              if (!hasConsistentReaders(shuffle, readers, firstWriteTaskId)) {
+                throw StagewriteException.of(
+                    ErrorCode.FAILURE,
+                    "Job '%s' may have read two computations of shuffle %d (%s), which may overlap or omit rows. Nothing was published. Unpersist cached inputs, build the DataFrame again and repeat the write. To let Spark verify recomputed shuffles, set %s to true when the session starts; it never verifies a shuffle of the RDD API",
+                    jobId,
+                    shuffle.shuffleId(),
+                    shuffle.rdd().getCreationSite(),
+                    CHECKSUM_SETTINGS);
+              }
+            });
   }
 
-  /** A shuffle keeps the settings with which it was planned, possibly long before the write. */
-  private static boolean hasCheckedInputs(Stage stage) {
-    return stage
-        .parents()
-        .forall(
-            parent -> ((ShuffleMapStage) parent).shuffleDep().checksumMismatchFullRetryEnabled());
+  private static boolean hasConsistentReaders(
+      ShuffleDependency<?, ?, ?> shuffle, Readers readers, long firstWriteTaskId) {
+    List<MapOutput> unverifiedOutputs =
+        listOutputs(shuffle).stream()
+            .filter(output -> output.hasChanged() || (output.wasLost() && !hasChecksums(shuffle)))
+            .toList();
+    if (unverifiedOutputs.isEmpty()) {
+      return true;
+    }
+    // The old protocol identifies an output by its partition index instead of its task id.
+    if (readers.hasUntrackedReader()
+        || SparkEnv.get().conf().getBoolean("spark.shuffle.useOldFetchProtocol", false)) {
+      return false;
+    }
+    LongSummaryStatistics readerIds =
+        LongStream.concat(
+                readers.shuffles().stream().flatMapToLong(ShuffleGuard::listReaderTaskIds),
+                readers.hasWritingStage()
+                    ? LongStream.of(firstWriteTaskId, Long.MAX_VALUE)
+                    : LongStream.empty())
+            .summaryStatistics();
+    return unverifiedOutputs.stream()
+        .allMatch(
+            output ->
+                output.lostTaskId() < readerIds.getMin()
+                    && (output.taskId() < readerIds.getMin()
+                        || output.taskId() > readerIds.getMax()));
+  }
+
+  /**
+   * Returns task ids between whose extremes the input of {@code shuffle} must not have changed. An
+   * output that was recomputed with the same checksum counts as the earlier task's. Without that
+   * evidence the range has no end, since a task may fetch its input long after its launch.
+   */
+  private static LongStream listReaderTaskIds(ShuffleDependency<?, ?, ?> shuffle) {
+    List<MapOutput> outputs = listOutputs(shuffle);
+    return hasChecksums(shuffle) && outputs.stream().noneMatch(MapOutput::hasChanged)
+        ? outputs.stream().mapToLong(MapOutput::lostTaskId)
+        : outputs.stream().flatMapToLong(output -> LongStream.of(output.taskId(), Long.MAX_VALUE));
+  }
+
+  private static boolean hasChecksums(ShuffleDependency<?, ?, ?> shuffle) {
+    return shuffle.rowBasedChecksums().length > 0;
+  }
+
+  /** Returns the outputs that were ever computed. */
+  private static List<MapOutput> listOutputs(ShuffleDependency<?, ?, ?> shuffle) {
+    Option<ShuffleStatus> registered =
+        ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker())
+            .shuffleStatuses()
+            .get(shuffle.shuffleId());
+    if (registered.isEmpty()) {
+      return List.of();
+    }
+    ShuffleStatus status = registered.get();
+    MapStatus[] lost = status.mapStatusesDeleted();
+    // The callback holds the read lock of all three collections.
+    return status.withMapStatuses(
+        current ->
+            IntStream.range(0, current.length)
+                .filter(index -> current[index] != null || lost[index] != null)
+                .mapToObj(
+                    index ->
+                        new MapOutput(
+                            requireNonNullElse(current[index], lost[index]).mapId(),
+                            requireNonNullElse(lost[index], current[index]).mapId(),
+                            lost[index] != null,
+                            status.checksumMismatchIndices().contains(index)))
+                .toList());
   }
 }

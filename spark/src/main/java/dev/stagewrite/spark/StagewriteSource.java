@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.util.Map;
 import org.apache.spark.sql.connector.catalog.SessionConfigSupport;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import org.apache.spark.sql.types.StructType;
@@ -30,13 +31,21 @@ public final class StagewriteSource implements SessionConfigSupport, DataSourceR
 
   @Override
   public StructType inferSchema(CaseInsensitiveStringMap options) {
-    throw StagewriteException.ofInvalidInput(
-        "Format 'stagewrite' supports only DataFrameWriter.save(location). Read the table with Iceberg's Spark runtime, through the coordinator's REST catalog");
+    throw createUnsupportedError();
   }
 
   @Override
   public SupportsWrite getTable(
       StructType schema, Transform[] partitioning, Map<String, String> properties) {
+    // Only a catalog table has an owner. All of its INSERT statements would share one job id.
+    if (properties.containsKey(TableCatalog.PROP_OWNER)) {
+      throw createUnsupportedError();
+    }
     return new TargetTable(schema, partitioning, WriteOptions.parse(properties, partitioning));
+  }
+
+  private static StagewriteException createUnsupportedError() {
+    return StagewriteException.ofInvalidInput(
+        "Format 'stagewrite' supports only DataFrameWriter.save(location). Read the table with Iceberg's Spark runtime, through the coordinator's REST catalog");
   }
 }

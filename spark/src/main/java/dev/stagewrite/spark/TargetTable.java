@@ -1,5 +1,6 @@
 package dev.stagewrite.spark;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
@@ -117,6 +118,10 @@ final class TargetTable implements SupportsWrite {
   }
 
   private Write createWrite(JobRequest request) {
+    if (request.mode() == WriteMode.APPEND && options.isJobIdGenerated()) {
+      throw StagewriteException.ofInvalidInput(
+          "Mode 'append' requires the option 'job-id', so that a retry cannot double the rows. Give each logical append its own id, such as nightly-2027-01-07, and a retry the same id");
+    }
     if (hasJobEnded) {
       return new V1Write() {
         @Override
@@ -134,9 +139,8 @@ final class TargetTable implements SupportsWrite {
     return new Write() {
       @Override
       public BatchWrite toBatch() {
-        return new JobWrite(
-            request.withScans(QuerySources.listSnapshotIds(options.location())),
-            StageAttemptGuard.protectSession(SQLConf.get()));
+        ShuffleGuard.enableChecksums(SQLConf.get());
+        return new JobWrite(request.withScans(RunningQuery.listSnapshotIds(options.location())));
       }
     };
   }

@@ -178,7 +178,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     attempt.stageFragment();
     TaskContext.get().taskMetrics().outputMetrics().setRecordsWritten(rowCount);
     TaskContext.get().taskMetrics().outputMetrics().setBytesWritten(sizeBytes);
-    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().stageId(), stageAttempt);
+    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().taskAttemptId(), stageAttempt);
   }
 
   /** Deletes nothing from the store: this attempt's record may have won. */
