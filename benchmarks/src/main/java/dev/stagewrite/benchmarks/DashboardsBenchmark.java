@@ -1,5 +1,13 @@
 package dev.stagewrite.benchmarks;
 
+import dev.stagewrite.cli.local.Node;
+import dev.stagewrite.core.Sleeper;
+import java.time.Duration;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,7 +42,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Measures the catalog's latency while dashboards, each on its own connection, load a table that
- * jobs keep overwriting.
+ * jobs keep overwriting: on a coordinator that has served no dashboard, once it is warm, and across
+ * a failover to the standby.
  */
 @Command(
     name = "dashboards",
@@ -43,10 +52,13 @@ import picocli.CommandLine.Option;
     footer = "%nExample: bin/benchmark dashboards --dashboards 1000")
 public final class DashboardsBenchmark implements Callable<Integer> {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Duration GENERATOR_WARM_UP = Duration.ofSeconds(6);
+  private static final String TABLE_NAME = "polled";
+  private static final String SQL = "SELECT id, amount FROM events WHERE md5(id::VARCHAR) < '1'";
   private final AtomicLong acknowledgedVersion = new AtomicLong();
   private final AtomicInteger errorCount = new AtomicInteger();
   private final AtomicInteger staleCount = new AtomicInteger();
-  private final List<Double> latenciesMillis = Collections.synchronizedList(new ArrayList<>());
+  private final BlockingQueue<Double> latenciesMillis = new LinkedBlockingQueue<>();
 
   @Option(names = "--dashboards", description = "Clients that each poll every 2 s.")
   private int dashboardCount = 1000;
@@ -54,8 +66,11 @@ public final class DashboardsBenchmark implements Callable<Integer> {
   @Option(names = "--seconds", description = "The length of a run.")
   private int runSeconds = 15;
 
-  @Option(names = "--runs", description = "Timed runs, after one warm-up run.")
+  @Option(names = "--runs", description = "Runs between the cold run and the failover.")
   private int runCount = 3;
+
+  /** Where the dashboards send their requests, as a load balancer would decide. */
+  private volatile RequestOptions target = new RequestOptions();
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -69,17 +84,11 @@ public final class DashboardsBenchmark implements Callable<Integer> {
     try (SyntheticCluster cluster =
         new SyntheticCluster(
             new ClusterSize(
-                3, 1, 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 3)))) {
+                3, 2, 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 3)))) {
       cluster.generateInput(48, 200_000);
-      QueryRequest request = publishVersion(cluster);
-      RequestOptions options =
-          new RequestOptions()
-              .setAbsoluteURI(
-                  cluster.getCluster().getNodes("coordinator").get(0).endpoint()
-                      + "/v1/namespaces/default/tables/polled")
-              .putHeader(
-                  "Authorization",
-                  "Bearer " + cluster.getCluster().getVariables().get("STAGEWRITE_READ_TOKEN"));
+      publishVersion(cluster);
+      HttpServer stub = startStub(vertx);
+      setTarget(cluster, "http://127.0.0.1:" + stub.actualPort());
       List<HttpClient> clients =
           Stream.<HttpClient>generate(
                   () ->
@@ -91,51 +100,86 @@ public final class DashboardsBenchmark implements Callable<Integer> {
       // At a fixed rate, so that a slow response does not reduce the load.
       java.util.concurrent.Future<?> polling =
           timer.scheduleAtFixedRate(
-              () -> pollTable(clients.get(pollCount.getAndIncrement() % dashboardCount), options),
+              () -> pollTable(clients.get(pollCount.getAndIncrement() % dashboardCount)),
               0,
               POLL_INTERVAL_NANOS / dashboardCount,
               TimeUnit.NANOSECONDS);
-      for (int runIndex = 0; runIndex <= runCount; runIndex++) {
-        latenciesMillis.clear();
-        long firstVersion = acknowledgedVersion.get();
-        for (long startNanos = System.nanoTime();
-            System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(runSeconds); ) {
-          request = publishVersion(cluster);
-        }
-        List<Double> samples = List.copyOf(latenciesMillis);
-        System.out.printf(
-            Locale.ROOT,
-            "%s: requests=%d, commits=%d, errors=%d, stale=%d, p50=%.1f ms, max=%.1f ms, p99=%.1f ms%n",
-            runIndex == 0 ? "warm-up" : "run " + runIndex,
-            samples.size(),
-            acknowledgedVersion.get() - firstVersion,
-            errorCount.get(),
-            staleCount.get(),
-            SyntheticCluster.getQuantile(samples, 0.5),
-            Collections.max(samples),
-            SyntheticCluster.getQuantile(samples, 0.99));
+      Sleeper.SYSTEM.sleep(GENERATOR_WARM_UP);
+      printLatencies("load generator's own start, against a stub", 0);
+      List<Node> coordinators = new ArrayList<>(cluster.getCluster().getNodes("coordinator"));
+      Node active = cluster.findActiveCoordinator().orElseThrow();
+      coordinators.remove(active);
+      setTarget(cluster, active.endpoint());
+      measureRun(cluster, "cold");
+      for (int runIndex = 1; runIndex <= runCount; runIndex++) {
+        measureRun(cluster, "run " + runIndex);
       }
+      ProcessHandle activeProcess = active.findProcess().orElseThrow();
+      setTarget(cluster, coordinators.get(0).endpoint());
+      activeProcess.destroyForcibly();
+      measureRun(cluster, "failover");
       polling.cancel(false);
-      cluster.checkResult(request);
+      cluster.checkResult(cluster.createRequest(TABLE_NAME, SQL));
       return errorCount.get() + staleCount.get() == 0 ? 0 : 1;
     }
   }
 
-  private QueryRequest publishVersion(SyntheticCluster cluster) {
-    QueryRequest request =
-        cluster.createRequest(
-            "polled", "SELECT id, amount FROM events WHERE md5(id::VARCHAR) < '1'");
-    acknowledgedVersion.set(
-        requireNonNull(
-                cluster.createClient().runJob(JobSubmission.of(request), progress -> {}).result())
-            .version());
-    return request;
+  /** Starts a server on which the load generator's JVM warms up while the coordinators stay cold. */
+  private HttpServer startStub(Vertx vertx) {
+    String response = "{\"metadata\":{\"last-sequence-number\":" + acknowledgedVersion.get() + "}}";
+    return vertx
+        .createHttpServer()
+        .requestHandler(request -> request.response().end(response))
+        .listen(0, "127.0.0.1")
+        .await();
   }
 
-  private void pollTable(HttpClient client, RequestOptions options) {
-    long expectedVersion = acknowledgedVersion.get();
+  private void setTarget(SyntheticCluster cluster, String endpoint) {
+    target =
+        new RequestOptions()
+            .setAbsoluteURI(endpoint + "/v1/namespaces/default/tables/" + TABLE_NAME)
+            .putHeader(
+                "Authorization",
+                "Bearer " + cluster.getCluster().getVariables().get("STAGEWRITE_READ_TOKEN"));
+  }
+
+  private void measureRun(SyntheticCluster cluster, String name) {
+    long firstVersion = acknowledgedVersion.get();
     long startNanos = System.nanoTime();
-    client
+    while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(runSeconds)) {
+      publishVersion(cluster);
+    }
+    printLatencies(name, acknowledgedVersion.get() - firstVersion);
+  }
+
+  /** Prints the latencies since the previous call. */
+  private void printLatencies(String name, long commitCount) {
+    List<Double> samples = new ArrayList<>();
+    latenciesMillis.drainTo(samples);
+    System.out.printf(
+        Locale.ROOT,
+        "%s: requests=%d, commits=%d, errors=%d, stale=%d, p50=%.1f ms, max=%.1f ms, p99=%.1f ms%n",
+        name,
+        samples.size(),
+        commitCount,
+        errorCount.get(),
+        staleCount.get(),
+        SyntheticCluster.getQuantile(samples, 0.5),
+        Collections.max(samples),
+        SyntheticCluster.getQuantile(samples, 0.99));
+  }
+
+  private void publishVersion(SyntheticCluster cluster) {
+    JobSubmission submission = JobSubmission.of(cluster.createRequest(TABLE_NAME, SQL));
+    acknowledgedVersion.set(
+        requireNonNull(cluster.createClient().runJob(submission, progress -> {}).result())
+            .version());
+  }
+
+  /** A request that was in flight to the killed coordinator is repeated on the standby. */
+  private Future<Buffer> loadTable(HttpClient client) {
+    RequestOptions options = target;
+    return client
         .request(options)
         .compose(
             request ->
@@ -143,6 +187,14 @@ public final class DashboardsBenchmark implements Callable<Integer> {
                     .send()
                     .expecting(HttpResponseExpectation.SC_OK)
                     .compose(response -> response.body()))
+        .recover(
+            failure -> options.equals(target) ? Future.failedFuture(failure) : loadTable(client));
+  }
+
+  private void pollTable(HttpClient client) {
+    long expectedVersion = acknowledgedVersion.get();
+    long startNanos = System.nanoTime();
+    loadTable(client)
         .map(
             body -> {
               latenciesMillis.add((System.nanoTime() - startNanos) / 1e6);

@@ -140,7 +140,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
                   progress -> {
                     if (progress.stagedBatchCount() > batchCount / 3
                         && !isInjected.getAndSet(true)) {
-                      killNodes(nodes, fault);
+                      killNodes(cluster, fault);
                     }
                   });
       wallSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -161,11 +161,12 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     return wallSeconds;
   }
 
-  private void killNodes(LocalCluster nodes, Fault fault) {
+  private void killNodes(SyntheticCluster cluster, Fault fault) {
+    LocalCluster nodes = cluster.getCluster();
     boolean killsCoordinator = fault == Fault.KILLED_COORDINATOR || fault == Fault.COMBINED;
     List<Node> victims = new ArrayList<>();
     if (killsCoordinator) {
-      victims.add(findActiveCoordinator(nodes).orElseThrow());
+      victims.add(cluster.findActiveCoordinator().orElseThrow());
     }
     if (fault == Fault.KILLED_STORE || fault == Fault.COMBINED) {
       victims.add(nodes.getNodes("store").get(killedStoreCount++ % STORE_COUNT));
@@ -186,19 +187,9 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     if (killsCoordinator) {
       do {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
-      } while (findActiveCoordinator(nodes).isEmpty());
+      } while (cluster.findActiveCoordinator().isEmpty());
       System.out.printf(
           Locale.ROOT, "takeover=%.2f s%n", (System.nanoTime() - killedAtNanos) / 1e9);
     }
-  }
-
-  private static Optional<Node> findActiveCoordinator(LocalCluster nodes) {
-    return nodes.getNodes("coordinator").stream()
-        .filter(
-            node -> {
-              JsonNode health = nodes.getAdminClient().readStatus(node).health();
-              return health != null && health.path("role").asText().equals("active");
-            })
-        .findFirst();
   }
 }

@@ -1,5 +1,8 @@
 package dev.stagewrite.benchmarks.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cli.local.Node;
+import java.util.Optional;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cluster.http.CoordinatorClient;
@@ -74,6 +77,17 @@ public final class SyntheticCluster implements AutoCloseable {
   /** Returns a new client of the coordinators. */
   public CoordinatorClient createClient() {
     return CoordinatorClient.fromVariables(cluster.getVariables()).orElseThrow();
+  }
+
+  /** Returns the coordinator that reports the active role. */
+  public Optional<Node> findActiveCoordinator() {
+    return cluster.getNodes("coordinator").stream()
+        .filter(
+            node -> {
+              JsonNode health = cluster.getAdminClient().readStatus(node).health();
+              return health != null && health.path("role").asText().equals("active");
+            })
+        .findFirst();
   }
 
   /** Writes the input {@code events}, with the columns {@code id} and {@code amount}. */
