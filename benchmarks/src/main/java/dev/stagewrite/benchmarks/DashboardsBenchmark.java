@@ -42,8 +42,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Measures the catalog's latency while dashboards, each on its own connection, load a table that
- * jobs keep overwriting: on a coordinator that has served no dashboard, once it is warm, and across
- * a failover to the standby.
+ * jobs keep overwriting: on a coordinator that has served no dashboard, once it is warm, across
+ * a failover to the standby, and on a restarted coordinator from the moment that it is ready.
  */
 @Command(
     name = "dashboards",
@@ -52,7 +52,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample: bin/benchmark dashboards --dashboards 1000")
 public final class DashboardsBenchmark implements Callable<Integer> {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final Duration GENERATOR_WARM_UP = Duration.ofSeconds(6);
+  private static final Duration GENERATOR_WARM_UP = Duration.ofSeconds(4);
   private static final String TABLE_NAME = "polled";
   private static final String SQL = "SELECT id, amount FROM events WHERE md5(id::VARCHAR) < '1'";
   private final AtomicLong acknowledgedVersion = new AtomicLong();
@@ -105,10 +105,13 @@ public final class DashboardsBenchmark implements Callable<Integer> {
               POLL_INTERVAL_NANOS / dashboardCount,
               TimeUnit.NANOSECONDS);
       Sleeper.SYSTEM.sleep(GENERATOR_WARM_UP);
-      printLatencies("load generator's own start, against a stub", 0);
+      // Tenures the clients, which each young collection of the generator would otherwise copy.
+      System.gc();
       List<Node> coordinators = new ArrayList<>(cluster.getCluster().getNodes("coordinator"));
       Node active = cluster.findActiveCoordinator().orElseThrow();
       coordinators.remove(active);
+      Sleeper.SYSTEM.sleep(Duration.ofNanos(POLL_INTERVAL_NANOS));
+      printLatencies("load generator's own start, against a stub", 0);
       setTarget(cluster, active.endpoint());
       measureRun(cluster, "cold");
       for (int runIndex = 1; runIndex <= runCount; runIndex++) {
@@ -118,6 +121,9 @@ public final class DashboardsBenchmark implements Callable<Integer> {
       setTarget(cluster, coordinators.get(0).endpoint());
       activeProcess.destroyForcibly();
       measureRun(cluster, "failover");
+      cluster.getCluster().startMissingNodes();
+      setTarget(cluster, active.endpoint());
+      measureRun(cluster, "restart");
       polling.cancel(false);
       cluster.checkResult(cluster.createRequest(TABLE_NAME, SQL));
       return errorCount.get() + staleCount.get() == 0 ? 0 : 1;

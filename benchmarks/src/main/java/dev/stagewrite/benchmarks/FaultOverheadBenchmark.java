@@ -64,10 +64,10 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   private List<Fault> faults = List.of(Fault.values());
 
   @Option(names = "--workers", description = "Worker processes with one slot each.")
-  private int workerCount = 8;
+  private int workerCount = 16;
 
   @Option(names = "--batches", description = "Batches in each run.")
-  private int batchCount = 240;
+  private int batchCount = 2400;
 
   @Option(names = "--rows", description = "Rows in each batch; the default takes about 0.2 s.")
   private int rowsPerBatch = 300_000;
@@ -76,7 +76,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   private int runCount = 3;
 
   @Option(names = "--warm-ups", description = "Untimed runs before them.")
-  private int warmUpRunCount = 2;
+  private int warmUpRunCount = 1;
 
   private int killedStoreCount;
 
