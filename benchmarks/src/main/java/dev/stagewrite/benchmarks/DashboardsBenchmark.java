@@ -1,36 +1,35 @@
 package dev.stagewrite.benchmarks;
 
-import dev.stagewrite.cli.local.Node;
-import dev.stagewrite.core.Sleeper;
-import java.time.Duration;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
+import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.core.Sleeper;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpResponseExpectation;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,8 +41,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Measures the catalog's latency while dashboards, each on its own connection, load a table that
- * jobs keep overwriting: on a coordinator that has served no dashboard, once it is warm, across
- * a failover to the standby, and on a restarted coordinator from the moment that it is ready.
+ * jobs keep overwriting: on a coordinator that has served no dashboard, once it is warm, across a
+ * failover to the standby, and on a restarted coordinator from the moment that it is ready.
  */
 @Command(
     name = "dashboards",
@@ -130,7 +129,9 @@ public final class DashboardsBenchmark implements Callable<Integer> {
     }
   }
 
-  /** Starts a server on which the load generator's JVM warms up while the coordinators stay cold. */
+  /**
+   * Starts a server on which the load generator's JVM warms up while the coordinators stay cold.
+   */
   private HttpServer startStub(Vertx vertx) {
     String response = "{\"metadata\":{\"last-sequence-number\":" + acknowledgedVersion.get() + "}}";
     return vertx

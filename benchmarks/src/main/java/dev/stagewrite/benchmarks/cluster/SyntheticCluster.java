@@ -1,10 +1,9 @@
 package dev.stagewrite.benchmarks.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.cli.local.Node;
-import java.util.Optional;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.storage.Location;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;

@@ -18,6 +18,10 @@ public final class JvmOptions {
    */
   public static final List<String> WORKER = List.of("-XX:+UseParallelGC");
 
+  /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
+  public static final List<String> COORDINATOR =
+      List.of("-XX:MaxInlineLevel=3", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+
   /** A client that submits a job and waits has no use for the optimizing compiler. */
   public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");
 

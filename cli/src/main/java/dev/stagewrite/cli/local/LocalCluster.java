@@ -163,11 +163,12 @@ public final class LocalCluster implements AutoCloseable {
   private Node launchNode(Node node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
     jvmOptions.add("-Xmx" + chooseHeapMegabytes(node) + "m");
-    if (node.role().equals("store")) {
-      jvmOptions.addAll(JvmOptions.STORE);
-    } else if (node.role().equals("worker")) {
-      jvmOptions.addAll(JvmOptions.WORKER);
-    }
+    jvmOptions.addAll(
+        switch (node.role()) {
+          case "coordinator" -> JvmOptions.COORDINATOR;
+          case "worker" -> JvmOptions.WORKER;
+          default -> JvmOptions.STORE;
+        });
     ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
     return node.withPid(
         builder

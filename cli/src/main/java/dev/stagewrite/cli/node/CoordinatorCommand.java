@@ -2,6 +2,7 @@ package dev.stagewrite.cli.node;
 
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.http.CatalogWarmUp;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.core.storage.Location;
@@ -49,9 +50,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
     Environment environment = Environment.fromVariables(System.getenv());
     Coordinator coordinator =
         new Coordinator(environment, Location.parse(state), listen.getNodeName(port));
-    CoordinatorServer server =
-        new CoordinatorServer(
-            coordinator, new TableCatalog(environment, Location.parse(warehouse)), settings);
+    TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
+    environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
+    CoordinatorServer server = new CoordinatorServer(coordinator, catalog, settings);
     LoggerFactory.getLogger(CoordinatorCommand.class)
         .info("Listening on {}:{}", settings.host(), server.getPort());
     coordinator.startElection();

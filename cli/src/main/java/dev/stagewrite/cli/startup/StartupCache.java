@@ -77,6 +77,7 @@ public final class StartupCache {
             "No class data archive was written, so commands start more slowly; see " + logFile);
       }
       writeArguments(directory.resolve("store-arguments"), options, JvmOptions.STORE);
+      writeArguments(directory.resolve("coordinator-arguments"), options, JvmOptions.COORDINATOR);
       writeArguments(directory.resolve("worker-arguments"), options, JvmOptions.WORKER);
       writeArguments(directory.resolve("arguments"), options, List.of());
     }

@@ -7,9 +7,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -23,7 +26,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,28 +175,41 @@ public final class TableCatalog {
   }
 
   private Optional<LoadedTable> readTable(Location location) {
-    Table table = Table.at(environment, location);
-    return table
-        .getStore()
-        .getObject(table.getLayout().getPointer())
-        .map(
-            pointer ->
-                // A miss reads the pointer again, so its result is at least as new as the key.
-                loadedTables.get(
-                    table.getLayout().getMetadataFile(new String(pointer.content(), UTF_8)),
-                    unused -> encodeHead(table, table.loadHead())));
+    return Table.at(environment, location)
+        .followPointer(
+            (pointer, metadataFile) ->
+                Optional.ofNullable(
+                    loadedTables
+                        .asMap()
+                        .computeIfAbsent(metadataFile, file -> readVersion(pointer, file))));
   }
 
-  private static LoadedTable encodeHead(Table table, TableHead head) {
+  private @Nullable LoadedTable readVersion(StoredObject pointer, Location metadataFile) {
+    return environment
+        .store()
+        .getObject(metadataFile)
+        .map(
+            file ->
+                new LoadedTable(
+                    new String(pointer.content(), UTF_8),
+                    encodeResponse(metadataFile, file.content())))
+        .orElse(null);
+  }
+
+  /**
+   * Embeds the stored JSON without building Iceberg's model of it, because after a commit all
+   * requests for the table wait for this.
+   */
+  private static ByteBuffer encodeResponse(Location metadataFile, byte[] metadata) {
     ObjectNode response =
-        Json.MAPPER
-            .createObjectNode()
-            .put("metadata-location", table.getLayout().getMetadataFile(head.pointerValue()).uri());
-    response.putRawValue(
-        "metadata",
-        new com.fasterxml.jackson.databind.util.RawValue(
-            TableMetadataParser.toJson(head.metadata())));
+        Json.MAPPER.createObjectNode().put("metadata-location", metadataFile.uri());
+    try {
+      response.set("metadata", Json.decodeValue(metadata, ObjectNode.class));
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Metadata file " + metadataFile + " is corrupt: " + e.getMessage(), e);
+    }
     response.putObject("config");
-    return new LoadedTable(head.pointerValue(), ByteBuffer.wrap(Json.encodeValue(response)));
+    return ByteBuffer.wrap(Json.encodeValue(response));
   }
 }

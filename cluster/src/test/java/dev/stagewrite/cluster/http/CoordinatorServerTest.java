@@ -137,6 +137,29 @@ class CoordinatorServerTest {
   }
 
   @Test
+  void namesTheMetadataFileThatIsCorruptOrMissing() throws Exception {
+    cluster.startCoordinator();
+    cluster.startWorker(1);
+    publishVersion("result", "job");
+    Path metadataDirectory = cluster.getWarehouse().resolve("result/metadata").toPath();
+    Path file =
+        metadataDirectory.resolve(
+            Files.readString(metadataDirectory.resolve("version-hint.text")) + ".metadata.json");
+    String metadata = Files.readString(file);
+    String path = "/v1/namespaces/default/tables/result";
+    for (String content : List.of("", "[]", metadata.substring(0, metadata.length() / 2))) {
+      Files.writeString(file, content);
+      assertThat(sendRequest("GET", path, READ_TOKEN).body())
+          .contains("ServiceFailureException", file + " is corrupt");
+    }
+    Files.delete(file);
+    assertThat(sendRequest("GET", path, READ_TOKEN).body())
+        .contains("ServiceFailureException", file + ", which does not exist");
+    Files.writeString(file, metadata);
+    assertThat(getCatalog(path).get("metadata")).isEqualTo(Json.MAPPER.readTree(metadata));
+  }
+
+  @Test
   void listsNamespacesAndTablesOfTheWarehouseOnly() throws Exception {
     cluster.startCoordinator();
     cluster.startWorker(1);

@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -58,6 +59,26 @@ public final class Table {
 
   /** Reads the pointer and its metadata; returns empty if no version was ever committed. */
   public Optional<TableHead> findHead() {
+    return followPointer(
+        (pointer, location) ->
+            getStore()
+                .getObject(location)
+                .map(
+                    file ->
+                        new TableHead(
+                            new String(pointer.content(), UTF_8),
+                            pointer.etag(),
+                            parseMetadata(location, file.content()))));
+  }
+
+  /**
+   * Reads the pointer, and applies {@code metadataReader} to it and the location of its metadata
+   * file; returns empty if no version was ever committed.
+   *
+   * @param metadataReader returns empty if the file does not exist
+   */
+  public <T> Optional<T> followPointer(
+      BiFunction<StoredObject, Location, Optional<T>> metadataReader) {
     String previousValue = "";
     while (true) {
       StoredObject pointer = getStore().getObject(layout.getPointer()).orElse(null);
@@ -71,10 +92,9 @@ public final class Table {
             layout.getPointer());
       }
       Location location = layout.getMetadataFile(value);
-      Optional<StoredObject> file = getStore().getObject(location);
-      if (file.isPresent()) {
-        return Optional.of(
-            new TableHead(value, pointer.etag(), parseMetadata(location, file.get().content())));
+      Optional<T> result = metadataReader.apply(pointer, location);
+      if (result.isPresent()) {
+        return result;
       }
       // Cleanup may have deleted the file after the pointer moved on; an unchanged pointer means
       // damage.
