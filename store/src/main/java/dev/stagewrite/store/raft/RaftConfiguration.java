@@ -27,10 +27,6 @@ final class RaftConfiguration {
     RaftServerConfigKeys.setStorageDir(properties, List.of(logDirectory.toFile()));
     Rpc.setTimeoutMin(properties, toDuration(MINIMUM_ELECTION_TIMEOUT_MILLIS));
     Rpc.setTimeoutMax(properties, toDuration(MAXIMUM_ELECTION_TIMEOUT_MILLIS));
-    if (singleNode) {
-      Rpc.setFirstElectionTimeoutMin(properties, toDuration(10));
-      Rpc.setFirstElectionTimeoutMax(properties, toDuration(20));
-    }
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, toDuration(singleNode ? Integer.MAX_VALUE : 1500));
     // By default Ratis shuts down after a process pause of 60 s.

@@ -91,9 +91,8 @@ public final class RaftMember implements AutoCloseable {
             .toList();
     if (peers.size() == 1) {
       TornLogTail.removePadding(logDirectory);
-    } else {
-      VoteFile.resetIfEmpty(currentDirectory);
     }
+    VoteFile.resetIfEmpty(currentDirectory);
     // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
     DurableFiles.syncTree(logDirectory);
     server =

@@ -154,9 +154,7 @@ public final class Replica implements AutoCloseable {
       throws IOException {
     RecoveryGate gate = current.getGate();
     boolean mayStartElection =
-        !otherMembers.isEmpty()
-            && environment.topology().getMembers(groupIndex).get(0)
-                == environment.topology().nodeIndex();
+        environment.topology().getMembers(groupIndex).get(0) == environment.topology().nodeIndex();
     int pollCount = 0;
     do {
       current.checkStorage();
@@ -165,9 +163,7 @@ public final class Replica implements AutoCloseable {
       OptionalLong fenceTerm = gate.findFenceTerm();
       ReplicaStatus own = current.getStatus();
       if (!gate.isFenced() && fenceTerm.isPresent()) {
-        if (!otherMembers.isEmpty()) {
-          current.adoptTerm(Math.max(own.term(), fenceTerm.getAsLong()));
-        }
+        current.adoptTerm(Math.max(own.term(), fenceTerm.getAsLong()));
         gate.markFenced();
       }
       gate.recordApplied(current.getLastApplied());
@@ -180,7 +176,7 @@ public final class Replica implements AutoCloseable {
       if (mayStartElection
           && !own.leaderKnown()
           && gate.isSufficient(own.toLastEntry())
-          && statuses.values().stream().anyMatch(ReplicaStatus::fenced)
+          && (otherMembers.isEmpty() || statuses.values().stream().anyMatch(ReplicaStatus::fenced))
           && statuses.values().stream().noneMatch(ReplicaStatus::leaderKnown)) {
         mayStartElection = false;
         current.startElection();

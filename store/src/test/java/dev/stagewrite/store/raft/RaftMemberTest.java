@@ -70,6 +70,7 @@ class RaftMemberTest implements BodyListener {
     RaftMember member =
         new RaftMember(environment, 0, environment.directory().getGroupDirectory(0), this);
     member.startServer();
+    member.startElection();
     while (!member.isLeader() || member.getLastApplied().getTerm() < member.getStatus().term()) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }

@@ -95,6 +95,28 @@ class ConfigurationTest {
   }
 
   @Test
+  void singleNodeRestartsAfterFullDiskEmptiedItsVoteFile() throws IOException {
+    Path voteFile =
+        root.resolve("node0/groups/0/replica/log/" + new UUID(1, 0) + "/current/raft-meta");
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      cluster.startAll();
+      cluster.stopNodes(0);
+      Files.writeString(voteFile, "term=1000\nvotedFor=node0\n");
+      cluster.startAll();
+      cluster.putValue(0, "before", new byte[] {1});
+      cluster.stopNodes(0);
+      Files.write(voteFile, new byte[0]);
+      cluster.startAll();
+      cluster.putValue(0, "after", new byte[] {2});
+      cluster.stopNodes(0);
+      assertThat(voteFile).content().contains("term=1002");
+      cluster.startAll();
+      assertThat(cluster.getValue(0, "before")).containsExactly(1);
+      assertThat(cluster.getValue(0, "after")).containsExactly(2);
+    }
+  }
+
+  @Test
   void singleNodeRestartsAfterTornLogWrite() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 1)) {
       cluster.startAll();
