@@ -2,13 +2,18 @@ package dev.stagewrite.store.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.Codec;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +81,27 @@ class GroupStateTest implements BodyListener {
 
   private Optional<String> readEtag() {
     return state.readValues(List.of("key")).get(0).decodeEntry().map(Entry::etag);
+  }
+
+  @Test
+  void failedReadOfTableFileIsAnErrorAndNotAMissingKey(@TempDir Path directory) throws IOException {
+    Entry entry = new Entry("key", 1, "etag", 0, Map.of(), new byte[] {1});
+    applyBatch(createBatch(1, 0, new Mutation("key", entry, Condition.NONE)));
+    Path checkpoint = directory.resolve("checkpoint");
+    state.database().writeCheckpoint(checkpoint);
+    List<Throwable> failures = new ArrayList<>();
+    try (Database database = new Database(directory.resolve("copy"), checkpoint, failures::add)) {
+      for (Path file : DurableFiles.listDirectory(directory.resolve("copy"))) {
+        if (file.toString().endsWith(".sst")) {
+          FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)
+              .close();
+        }
+      }
+      assertThatThrownBy(() -> new GroupState(database).readValues(List.of("key")))
+          .isInstanceOfSatisfying(
+              StoreException.class, e -> assertThat(e.getStatus()).isEqualTo(503));
+    }
+    assertThat(failures).as("the failures that make the replica reopen").hasSize(1);
   }
 
   @Test
