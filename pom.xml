@@ -36,6 +36,8 @@
     <micrometer.version>1.18.0</micrometer.version>
     <parquet.version>1.18.2</parquet.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <!-- The version that Vert.x depends on. -->
+    <netty.version>4.2.20.Final</netty.version>
     <vertx.version>5.2.3</vertx.version>
   </properties>
 

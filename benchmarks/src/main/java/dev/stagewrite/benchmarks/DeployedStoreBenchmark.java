@@ -4,6 +4,7 @@ import dev.stagewrite.benchmarks.store.StoreLoad;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.storage.S3ObjectStore;
 import dev.stagewrite.core.storage.S3Settings;
+import dev.stagewrite.store.backend.CachePolicy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -31,6 +32,9 @@ public final class DeployedStoreBenchmark implements Callable<Integer> {
   @Option(names = "--seconds", description = "The duration of each phase.")
   private int seconds = 5;
 
+  @Option(names = "--cache", description = "The hint on the objects: BYPASS or KEEP.")
+  private CachePolicy cachePolicy = CachePolicy.KEEP;
+
   @Option(names = "--runs", description = "The runs, each of a write phase and a read phase.")
   private int runCount = 3;
 
@@ -48,7 +52,10 @@ public final class DeployedStoreBenchmark implements Callable<Integer> {
       StoreLoad load = new StoreLoad(client, threadCount, Duration.ofSeconds(seconds));
       for (int run = 1; run <= runCount; run++) {
         System.out.println(
-            "run=" + run + " " + load.measureObjects(sizeBytes, this::waitForNextPhase));
+            "run="
+                + run
+                + " "
+                + load.measureObjects(sizeBytes, cachePolicy, this::waitForNextPhase));
       }
     }
     return 0;

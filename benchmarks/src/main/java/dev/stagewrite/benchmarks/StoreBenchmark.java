@@ -3,6 +3,7 @@ package dev.stagewrite.benchmarks;
 import dev.stagewrite.benchmarks.store.StoreCluster;
 import dev.stagewrite.benchmarks.store.StoreCluster.Kind;
 import dev.stagewrite.benchmarks.store.StoreLoad;
+import dev.stagewrite.store.backend.CachePolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -74,6 +75,11 @@ public final class StoreBenchmark implements Callable<Integer> {
       description = "The further warm-up of the bundled store, whose JIT compiler needs it.")
   private int jitSeconds = 50;
 
+  @Option(
+      names = "--cache",
+      description = "The hint on large objects: BYPASS, as on a job's data files, or KEEP.")
+  private CachePolicy cachePolicy = CachePolicy.BYPASS;
+
   @Option(names = "--runs", description = "The measured runs.")
   private int runCount = 3;
 
@@ -130,7 +136,7 @@ public final class StoreBenchmark implements Callable<Integer> {
                 Locale.ROOT, "%-7s %-13s", run < 1 ? "warm-up" : "run " + run, load.getKey());
         System.out.println(label + " 1 KB: " + load.getValue().measureSmallObjects());
         clusters.get(kinds.indexOf(load.getKey())).waitUntilIdle();
-        System.out.println(label + " 36 MB: " + load.getValue().measureLargeObjects());
+        System.out.println(label + " 36 MB: " + load.getValue().measureLargeObjects(cachePolicy));
       }
     }
     for (StoreCluster cluster : clusters) {
@@ -147,7 +153,10 @@ public final class StoreBenchmark implements Callable<Integer> {
     for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(jitSeconds);
         System.nanoTime() < endNanos; ) {
       System.out.println(
-          "JIT warm-up: " + load.measureSmallObjects() + "; " + load.measureLargeObjects());
+          "JIT warm-up: "
+              + load.measureSmallObjects()
+              + "; "
+              + load.measureLargeObjects(cachePolicy));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.store;
 
 import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerSecurity;
 import dev.stagewrite.store.peer.Topology;
@@ -11,7 +12,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
@@ -37,11 +37,8 @@ public final class StoreNode implements AutoCloseable {
       throws IOException {
     S3ServerOptions options = S3ServerOptions.fromVariables(host, port, variables);
     vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(
-                    Math.min(
-                        MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors())));
+        EventLoops.createVertx(
+            Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
     ReplicatedStore opened = null;
     try {
       opened =

@@ -4,6 +4,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.S3ObjectStore;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.store.backend.CachePolicy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +69,10 @@ public final class StoreLoad {
     return Payload.of(content);
   }
 
+  private static Payload applyCachePolicy(Payload payload, CachePolicy cachePolicy) {
+    return cachePolicy == CachePolicy.BYPASS ? payload.withCacheBypass() : payload;
+  }
+
   /** Creates 1 KB objects with If-None-Match, then reads them with a skew toward the first. */
   public String measureSmallObjects() throws InterruptedException, ExecutionException {
     Rates rates = measureRates(SMALL, () -> {});
@@ -80,9 +85,9 @@ public final class StoreLoad {
    * Runs the same load with objects of {@code sizeBytes}, and {@code barrier} before the writes and
    * before the reads.
    */
-  public String measureObjects(int sizeBytes, Runnable barrier)
+  public String measureObjects(int sizeBytes, CachePolicy cachePolicy, Runnable barrier)
       throws InterruptedException, ExecutionException {
-    Rates rates = measureRates(generatePayload(sizeBytes), barrier);
+    Rates rates = measureRates(applyCachePolicy(generatePayload(sizeBytes), cachePolicy), barrier);
     return String.format(
         Locale.ROOT,
         "PUT/s=%.2f GET/s=%.2f resentWrites=%d",
@@ -120,7 +125,9 @@ public final class StoreLoad {
   }
 
   /** Writes 36 MB objects, reads each several times, and deletes them. */
-  public String measureLargeObjects() throws InterruptedException, ExecutionException {
+  public String measureLargeObjects(CachePolicy cachePolicy)
+      throws InterruptedException, ExecutionException {
+    Payload payload = applyCachePolicy(LARGE, cachePolicy);
     Location prefix = Location.of("warehouse", UUID.randomUUID().toString());
     IntFunction<List<Location>> listKeys =
         thread ->
@@ -134,7 +141,7 @@ public final class StoreLoad {
                 listKeys
                     .apply(thread)
                     .forEach(
-                        key -> writeObject(getClient(thread), key, LARGE, WriteCondition.NONE)));
+                        key -> writeObject(getClient(thread), key, payload, WriteCondition.NONE)));
     Usage reads =
         runThreads(
             LARGE_THREAD_COUNT,

@@ -56,20 +56,23 @@ public final class Attempt {
           location,
           batchIndex);
     }
-    if (metrics.partition().size() != job.getSpec().fields().size()
-        && batchIndex >= job.getPlan().intermediateBatchCount()) {
+    boolean isDataFile = batchIndex >= job.getPlan().intermediateBatchCount();
+    if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
       throw StagewriteException.ofInvalidInput(
           "A file of batch %d has %d partition values; expected %d",
           batchIndex, metrics.partition().size(), job.getSpec().fields().size());
     }
     StagedFile file =
         new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
-    if (batchIndex >= job.getPlan().intermediateBatchCount() && job.getSpec().isPartitioned()) {
+    if (isDataFile && job.getSpec().isPartitioned()) {
       // Fails on malformed partition values now; in the immutable record they would block the
       // commit.
       file.toDataFile(job.getSpec());
     }
-    job.getTable().getStore().putObject(location, payload, WriteCondition.NONE);
+    // An intermediate file is read by the next stage, but a data file only after the commit.
+    job.getTable()
+        .getStore()
+        .putObject(location, isDataFile ? payload.withCacheBypass() : payload, WriteCondition.NONE);
     files.add(file);
     return file;
   }

@@ -17,6 +17,7 @@ public final class Payload {
   private final List<ByteBuffer> buffers;
   private final long sizeBytes;
   private final int crc32c;
+  private final boolean bypassesCache;
 
   private Payload(List<ByteBuffer> buffers) {
     this.buffers = buffers.stream().map(ByteBuffer::duplicate).toList();
@@ -24,6 +25,14 @@ public final class Payload {
     CRC32C checksum = new CRC32C();
     buffers.forEach(buffer -> checksum.update(buffer.duplicate()));
     this.crc32c = (int) checksum.getValue();
+    this.bypassesCache = false;
+  }
+
+  private Payload(Payload content, boolean bypassesCache) {
+    this.buffers = content.buffers;
+    this.sizeBytes = content.sizeBytes;
+    this.crc32c = content.crc32c;
+    this.bypassesCache = bypassesCache;
   }
 
   /** Wraps an array, which the caller must not modify afterwards. */
@@ -52,6 +61,15 @@ public final class Payload {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + path, e);
     }
+  }
+
+  /** Returns the same content with the hint that the store need not keep it in memory. */
+  public Payload withCacheBypass() {
+    return new Payload(this, true);
+  }
+
+  public boolean bypassesCache() {
+    return bypassesCache;
   }
 
   public long getSizeBytes() {

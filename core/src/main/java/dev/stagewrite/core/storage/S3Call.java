@@ -76,6 +76,9 @@ final class S3Call {
   S3Call setPayload(Payload content, S3Settings.UploadChecksum checksum) {
     payload = content;
     writtenBytes = content.getSizeBytes();
+    if (content.bypassesCache()) {
+      setHeader("x-stagewrite-cache", "bypass");
+    }
     return checksum == S3Settings.UploadChecksum.MD5
         ? setHeader("content-md5", Base64.getEncoder().encodeToString(computeMd5(content)))
         : setHeader(

@@ -87,6 +87,20 @@ class UnusualStoreTest {
   }
 
   @Test
+  void sendsCacheHintOnlyWithPayloadThatHasIt() {
+    Map<String, String> hints = new ConcurrentHashMap<>();
+    responder =
+        exchange -> {
+          Optional.ofNullable(exchange.getRequestHeaders().getFirst("x-stagewrite-cache"))
+              .ifPresent(hint -> hints.put(exchange.getRequestURI().getPath(), hint));
+          return answerLikeS3(exchange);
+        };
+    createStore().putObject(OBJECT, PAYLOAD.withCacheBypass(), WriteCondition.NONE);
+    createStore().putObject(OBJECT.resolve("cached"), PAYLOAD, WriteCondition.NONE);
+    assertThat(hints).isEqualTo(Map.of("/bucket/table/object", "bypass"));
+  }
+
+  @Test
   void writesWithoutPermissionToDelete() {
     assertThat(createObject()).isPresent();
   }

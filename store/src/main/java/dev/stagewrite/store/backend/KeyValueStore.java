@@ -109,7 +109,12 @@ public interface KeyValueStore extends AutoCloseable {
   Future<Optional<Entry>> getEntry(String key);
 
   /** Starts writing a value of exactly {@code sizeBytes}. */
-  ValueWriter startWrite(String key, long sizeBytes);
+  ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy);
+
+  /** Starts writing a value that stays in the page cache. */
+  default ValueWriter startWrite(String key, long sizeBytes) {
+    return startWrite(key, sizeBytes, CachePolicy.KEEP);
+  }
 
   /** Deletes keys; a missing key counts as deleted. */
   Future<Void> deleteKeys(List<String> keys);

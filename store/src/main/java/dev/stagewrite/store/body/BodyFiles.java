@@ -4,7 +4,6 @@ import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -31,6 +30,8 @@ public final class BodyFiles {
   private final AtomicLong partialFileCount = new AtomicLong();
   private final Map<Path, BodyId> partialFiles = new ConcurrentHashMap<>();
   private final Set<BodyId> unreadableBodies = ConcurrentHashMap.newKeySet();
+  private final UncachedBodies uncachedBodies = new UncachedBodies();
+  private final boolean supportsDirectIo;
 
   /** Opens the files of a group and deletes those that a crash left unfinished. */
   public BodyFiles(Path groupDirectory) throws IOException {
@@ -38,6 +39,15 @@ public final class BodyFiles {
     partialDirectory = groupDirectory.resolve("partial-bodies");
     DurableFiles.deleteTree(partialDirectory);
     Files.createDirectories(partialDirectory);
+    supportsDirectIo = DirectWriter.isSupported(partialDirectory);
+  }
+
+  boolean supportsDirectIo() {
+    return supportsDirectIo;
+  }
+
+  UncachedBodies getUncachedBodies() {
+    return uncachedBodies;
   }
 
   /** Registers a new file name for a copy in progress. Does not block. */
@@ -82,6 +92,7 @@ public final class BodyFiles {
   }
 
   void deleteBody(BodyId body) throws IOException {
+    uncachedBodies.removeBody(body);
     Files.deleteIfExists(getPath(body));
   }
 
@@ -98,63 +109,46 @@ public final class BodyFiles {
   }
 
   private FileChannel openRange(BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
-    FileChannel channel = null;
+    RangeReader reader = openReader(range, false);
     try {
-      channel = FileChannel.open(getPath(range.body()));
-      verifyBlocks(channel, range, consumer);
-      return channel;
+      while (reader.getRemainder().length() > 0) {
+        consumer.accept(readNext(reader, TRANSFER_BUFFER.get()));
+      }
+      return reader.getChannel();
     } catch (IOException e) {
-      if (unreadableBodies.add(range.body()) && channel != null) {
-        LOGGER.warn("cannot read {}: {}", getPath(range.body()), e.getMessage());
-      }
-      if (channel != null) {
-        channel.close();
-      }
-      throw new IOException(
-          "the copy of body "
-              + range.body().toName()
-              + " is "
-              + (e instanceof NoSuchFileException ? "missing" : "unreadable: " + e.getMessage()),
-          e);
+      reader.close();
+      throw e;
     }
   }
 
-  private static void verifyBlocks(
-      FileChannel channel, BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
-    long end = range.offset() + range.length();
-    long firstBlock = range.offset() / BlockChecksums.BLOCK_BYTES;
-    long endBlock = (end + BlockChecksums.BLOCK_BYTES - 1) / BlockChecksums.BLOCK_BYTES;
-    long alignedEnd = Math.min(range.body().sizeBytes(), endBlock * BlockChecksums.BLOCK_BYTES);
-    BlockChecksums checksums = new BlockChecksums();
-    for (long position = firstBlock * BlockChecksums.BLOCK_BYTES; position < alignedEnd; ) {
-      ByteBuffer buffer = TRANSFER_BUFFER.get().clear();
-      int length = (int) Math.min(buffer.capacity(), alignedEnd - position);
-      readFully(channel, buffer.limit(length), position);
-      checksums.addData(buffer);
-      consumer.accept(
-          buffer
-              .limit((int) Math.min(length, end - position))
-              .position((int) Math.max(0, range.offset() - position)));
-      position += length;
-    }
-    ByteBuffer expected =
-        ByteBuffer.allocate(Math.toIntExact((endBlock - firstBlock) * Integer.BYTES));
-    readFully(channel, expected, range.body().sizeBytes() + firstBlock * Integer.BYTES);
-    int mismatch = expected.mismatch(checksums.finishTrailer());
-    if (mismatch >= 0) {
-      throw new IOException(
-          "checksum mismatch in block " + (firstBlock + mismatch / Integer.BYTES));
+  /** Opens a range for {@link #readNext}. A failure of either schedules the repair of the copy. */
+  RangeReader openReader(BodyRange range, boolean usesDirectIo) throws IOException {
+    try {
+      return new RangeReader(getPath(range.body()), range, usesDirectIo);
+    } catch (IOException e) {
+      throw markUnreadable(range.body(), e);
     }
   }
 
-  private static void readFully(FileChannel channel, ByteBuffer buffer, long position)
-      throws IOException {
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, position + buffer.position()) < 0) {
-        throw new EOFException("the file is truncated");
-      }
+  ByteBuffer readNext(RangeReader reader, ByteBuffer buffer) throws IOException {
+    try {
+      return reader.readNext(buffer);
+    } catch (IOException e) {
+      throw markUnreadable(reader.getRemainder().body(), e);
     }
-    buffer.flip();
+  }
+
+  private IOException markUnreadable(BodyId body, IOException cause) {
+    boolean isMissing = cause instanceof NoSuchFileException;
+    if (unreadableBodies.add(body) && !isMissing) {
+      LOGGER.warn("cannot read {}: {}", getPath(body), cause.getMessage());
+    }
+    return new IOException(
+        "the copy of body "
+            + body.toName()
+            + " is "
+            + (isMissing ? "missing" : "unreadable: " + cause.getMessage()),
+        cause);
   }
 
   private Path getPath(BodyId body) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.disk.StorageSettings;
@@ -180,7 +181,8 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
   }
 
   private void copyBody(BodyId body) throws IOException, ExecutionException, InterruptedException {
-    try (PartialFile file = new PartialFile(files, environment.directory(), body)) {
+    try (PartialFile file =
+        new PartialFile(files, environment.directory(), body, CachePolicy.KEEP)) {
       BlockChecksums checksums = new BlockChecksums();
       for (BodyRange remainder = BodyRange.ofWholeBody(body);
           remainder.length() > 0;

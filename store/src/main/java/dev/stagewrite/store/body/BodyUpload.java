@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.chunk.ChunkPool;
@@ -46,6 +47,7 @@ public final class BodyUpload {
 
   private final Vertx vertx;
   private final SlowNodes slowNodes;
+  private final CachePolicy cachePolicy;
   private final List<Target> targets = new ArrayList<>();
   private final int majority;
   private final BlockChecksums checksums = new BlockChecksums();
@@ -55,13 +57,19 @@ public final class BodyUpload {
   private final long timerId;
   private @Nullable Promise<Void> capacity;
   private boolean finishing;
+  private long appendedBytes;
   private int lagTicks;
   private int stallTicks;
 
-  BodyUpload(BodyEnvironment environment, Map<Integer, BodySink> sinks, SlowNodes slowNodes) {
+  BodyUpload(
+      BodyEnvironment environment,
+      Map<Integer, BodySink> sinks,
+      SlowNodes slowNodes,
+      CachePolicy cachePolicy) {
     vertx = environment.vertx();
     chunks = new ChunkWriter(this::sendChunk);
     this.slowNodes = slowNodes;
+    this.cachePolicy = cachePolicy;
     sinks.forEach((nodeIndex, sink) -> targets.add(new Target(nodeIndex, sink)));
     majority = targets.size() / 2 + 1;
     timerId = vertx.setPeriodic(TICK_MILLIS, unused -> checkProgress());
@@ -72,6 +80,7 @@ public final class BodyUpload {
     if (result.future().isComplete()) {
       return result.future();
     }
+    appendedBytes += data.length();
     checksums.addData(ByteBuffers.viewBytes(data));
     chunks.writeData(data);
     return capacity == null
@@ -160,7 +169,7 @@ public final class BodyUpload {
       return;
     }
     for (Target lagging : targets.stream().filter(isCurrent.negate()).toList()) {
-      if (++lagTicks >= (finishing ? FINISH_LIMIT_TICKS : LAG_LIMIT_TICKS)) {
+      if (++lagTicks >= (finishing ? FINISH_LIMIT_TICKS : computeLagLimitTicks())) {
         slowNodes.markSlow(lagging.nodeIndex);
       }
       if (slowNodes.isSlow(lagging.nodeIndex)) {
@@ -168,6 +177,13 @@ public final class BodyUpload {
             lagging, Failures.createUnavailable("node " + lagging.nodeIndex + " is too slow"));
       }
     }
+  }
+
+  /** Direct writes wait for the disk, so a healthy replica lags too. */
+  private long computeLagLimitTicks() {
+    return cachePolicy == CachePolicy.BYPASS
+        ? LAG_LIMIT_TICKS + DirectWriter.computeAllowedMillis(appendedBytes) / TICK_MILLIS
+        : LAG_LIMIT_TICKS;
   }
 
   private void dropTarget(Target target, Throwable failure) {

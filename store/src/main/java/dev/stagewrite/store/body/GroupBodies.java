@@ -2,6 +2,7 @@ package dev.stagewrite.store.body;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
 import dev.stagewrite.store.chunk.ChunkWriter;
@@ -35,6 +36,9 @@ public final class GroupBodies {
   /** A range is verified before its first byte is sent, so longer ranges are sent in segments. */
   private static final long ZERO_COPY_LIMIT_BYTES = 256L << 20;
 
+  /** The extra disk request of a direct write does not pay for a smaller body. */
+  private static final long BYPASS_MINIMUM_BYTES = 2 << 20;
+
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long READ_TIMEOUT_MILLIS = 20_000;
 
@@ -56,21 +60,28 @@ public final class GroupBodies {
         peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
   }
 
-  public BodyUpload startUpload(BodyId body) {
+  public BodyUpload startUpload(BodyId body, CachePolicy requestedPolicy) {
+    CachePolicy cachePolicy =
+        body.sizeBytes() < BYPASS_MINIMUM_BYTES ? CachePolicy.KEEP : requestedPolicy;
     Map<Integer, BodySink> sinks = new LinkedHashMap<>();
     for (int member : environment.topology().getMembers(groupIndex)) {
       sinks.put(
           member,
           member == environment.topology().nodeIndex()
-              ? new LocalSink(environment, requireNonNull(files), body)
-              : new RemoteSink(environment.client(), member, groupIndex, body));
+              ? new LocalSink(environment, requireNonNull(files), body, cachePolicy)
+              : new RemoteSink(environment.client(), member, groupIndex, body, cachePolicy));
     }
-    return new BodyUpload(environment, sinks, slowNodes);
+    return new BodyUpload(environment, sinks, slowNodes, cachePolicy);
   }
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
-    BodySink sink = new LocalSink(environment, requireNonNull(files), body);
+    BodySink sink =
+        new LocalSink(
+            environment,
+            requireNonNull(files),
+            body,
+            CachePolicy.parseHeader(request.getHeader(CachePolicy.HEADER_NAME)));
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
     ChunkWriter chunks =
@@ -121,6 +132,14 @@ public final class GroupBodies {
   public Future<Void> sendRange(BodyRange range, WriteStream<Buffer> output) {
     if (range.length() == 0) {
       return output.end();
+    }
+    if (files != null
+        && output instanceof HttpServerResponse response
+        && files.getUncachedBodies().claimDirectRead(range)) {
+      return DirectTransfer.sendRange(environment.readExecutor(), files, range, response)
+          .compose(
+              remainder ->
+                  remainder.length() == 0 ? output.end() : sendSegments(remainder, output));
     }
     if (files != null
         && range.length() <= ZERO_COPY_LIMIT_BYTES

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
@@ -17,12 +18,13 @@ final class LocalSink implements BodySink {
   private Future<Void> lastStep;
   private volatile boolean aborted;
 
-  LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body) {
+  LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body, CachePolicy cachePolicy) {
     this.environment = environment;
     file =
         environment
             .writeExecutor()
-            .executeBlocking(() -> new PartialFile(files, environment.directory(), body), false);
+            .executeBlocking(
+                () -> new PartialFile(files, environment.directory(), body, cachePolicy), false);
     lastStep = file.mapEmpty();
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.state.BodyId;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a body that is being written. Methods block. Closing it deletes the file unless it was
@@ -23,12 +25,16 @@ final class PartialFile implements AutoCloseable {
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
+  private final boolean usesDirectIo;
+  private @Nullable DirectWriter directWriter;
   private long writtenBytes;
   private long syncedBytes;
 
-  PartialFile(BodyFiles files, DataDirectory directory, BodyId body) throws IOException {
+  PartialFile(BodyFiles files, DataDirectory directory, BodyId body, CachePolicy cachePolicy)
+      throws IOException {
     this.files = files;
     this.body = body;
+    usesDirectIo = cachePolicy == CachePolicy.BYPASS && files.supportsDirectIo();
     directory.requireSpace(body.sizeBytes());
     path = files.reservePartialFile(body);
     try {
@@ -45,9 +51,16 @@ final class PartialFile implements AutoCloseable {
       throw new IOException(
           "received more than " + fileSizeBytes + " bytes of body " + body.toName());
     }
+    if (usesDirectIo) {
+      if (directWriter == null) {
+        directWriter = new DirectWriter(path, System::nanoTime);
+      }
+      writtenBytes += directWriter.writePrefix(source, writtenBytes);
+    }
     int end = source.limit();
     while (source.position() < end) {
-      writtenBytes += channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)));
+      writtenBytes +=
+          channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)), writtenBytes);
     }
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
@@ -67,11 +80,18 @@ final class PartialFile implements AutoCloseable {
     }
     channel.force(false);
     files.publishFile(path, body);
+    if (usesDirectIo) {
+      files.getUncachedBodies().addBody(body);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (directWriter != null) {
+        directWriter.close();
+      }
+    }
     files.deletePartialFile(path);
   }
 }

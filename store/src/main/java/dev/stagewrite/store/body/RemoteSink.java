@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
@@ -17,7 +18,8 @@ final class RemoteSink implements BodySink {
   private final Future<Buffer> response;
   private Future<HttpClientRequest> lastStep;
 
-  RemoteSink(PeerClient client, int nodeIndex, int groupIndex, BodyId body) {
+  RemoteSink(
+      PeerClient client, int nodeIndex, int groupIndex, BodyId body, CachePolicy cachePolicy) {
     request =
         client
             .openRequest(nodeIndex, Operation.WRITE_BODY, groupIndex, body.toName())
@@ -26,6 +28,7 @@ final class RemoteSink implements BodySink {
                     open.putHeader(
                             HttpHeaders.CONTENT_LENGTH,
                             Long.toString(BlockChecksums.computeFileSize(body)))
+                        .putHeader(CachePolicy.HEADER_NAME, cachePolicy.name())
                         .exceptionHandler(reportedByResponse -> {}));
     response = request.compose(open -> open.response().compose(PeerClient::readResponse));
     lastStep = request;

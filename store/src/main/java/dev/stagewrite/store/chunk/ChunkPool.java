@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recycles the direct buffers in which uploads travel to sockets and files. A buffer that is never
- * returned is freed by the garbage collector.
+ * Recycles the direct buffers in which bodies travel between sockets and files. A buffer that is
+ * never returned is freed by the garbage collector.
  */
 public final class ChunkPool {
   /** The alignment of the address and the capacity of every chunk, as direct I/O requires. */
@@ -38,7 +38,7 @@ public final class ChunkPool {
   private ChunkPool() {}
 
   /** Returns an empty chunk for a stream that has {@code remainingBytes} left; 0 means unknown. */
-  static ByteBuffer takeChunk(long remainingBytes) {
+  public static ByteBuffer takeChunk(long remainingBytes) {
     ByteBuffer chunk = remainingBytes > SMALL_CHUNK_BYTES ? findLargeChunk() : null;
     if (chunk == null) {
       chunk = SMALL_CHUNKS.pollFirst();
@@ -60,7 +60,7 @@ public final class ChunkPool {
     return ByteBuffer.allocateDirect(sizeBytes + ALIGNMENT_BYTES - 1).alignedSlice(ALIGNMENT_BYTES);
   }
 
-  static void releaseChunk(ByteBuffer chunk) {
+  public static void releaseChunk(ByteBuffer chunk) {
     (chunk.capacity() == LARGE_CHUNK_BYTES ? LARGE_CHUNKS : SMALL_CHUNKS).addFirst(chunk);
   }
 

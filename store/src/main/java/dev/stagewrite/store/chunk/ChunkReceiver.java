@@ -7,6 +7,8 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.RecvByteBufAllocator.DelegatingHandle;
+import io.netty.channel.RecvByteBufAllocator.ExtendedHandle;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,6 +16,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AttributeKey;
+import io.netty.util.UncheckedBooleanSupplier;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -29,6 +32,7 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<ChunkReceiver> KEY =
       AttributeKey.valueOf(ChunkReceiver.class.getName());
 
+  private final ReceiveWatermark watermark = new ReceiveWatermark();
   private @Nullable ByteBuffer chunk;
 
   /** The view of {@link #chunk} into which the socket is being read. */
@@ -52,31 +56,31 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
         .pipeline()
         .addAfter(channel.pipeline().context(HttpRequestDecoder.class).name(), null, receiver);
     if (!connection.isSsl()) {
-      channel.config().setRecvByteBufAllocator(receiver.new ReadAllocator());
+      channel.config().setRecvByteBufAllocator(() -> receiver.new ReadHandle());
     }
   }
 
   /** Reads the socket straight into the chunk while all of its next bytes are part of a body. */
   @SuppressWarnings("deprecation") // The supertype returns the deprecated Handle.
-  private final class ReadAllocator extends AdaptiveRecvByteBufAllocator {
-    ReadAllocator() {
-      super(1024, 4096, ChunkPool.SMALL_CHUNK_BYTES);
+  private final class ReadHandle extends DelegatingHandle implements ExtendedHandle {
+    ReadHandle() {
+      super(new AdaptiveRecvByteBufAllocator(1024, 4096, ChunkPool.SMALL_CHUNK_BYTES).newHandle());
     }
 
     @Override
-    public Handle newHandle() {
-      return new DelegatingHandle(super.newHandle()) {
-        @Override
-        public ByteBuf allocate(ByteBufAllocator allocator) {
-          if (!isEnabled || bodyOffset >= contentLength) {
-            return super.allocate(allocator);
-          }
-          ByteBuffer target = getChunk();
-          int length = (int) Math.min(target.remaining(), contentLength - bodyOffset);
-          readBuffer = Unpooled.wrappedBuffer(target.slice(target.position(), length)).clear();
-          return readBuffer;
-        }
-      };
+    public ByteBuf allocate(ByteBufAllocator allocator) {
+      if (!isEnabled || bodyOffset >= contentLength) {
+        return super.allocate(allocator);
+      }
+      ByteBuffer target = getChunk();
+      int length = (int) Math.min(target.remaining(), contentLength - bodyOffset);
+      readBuffer = Unpooled.wrappedBuffer(target.slice(target.position(), length)).clear();
+      return readBuffer;
+    }
+
+    @Override
+    public boolean continueReading(UncheckedBooleanSupplier mayHaveMoreData) {
+      return ((ExtendedHandle) delegate()).continueReading(mayHaveMoreData);
     }
   }
 
@@ -140,6 +144,12 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
       flushChunk(context);
       context.fireChannelRead(message);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    watermark.updateWatermark(context.channel(), isEnabled ? contentLength - bodyOffset : 0);
+    context.fireChannelReadComplete();
   }
 
   @SuppressWarnings("ReferenceEquality") // Only the same buffer has the same memory.

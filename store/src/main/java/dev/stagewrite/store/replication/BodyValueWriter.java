@@ -2,6 +2,7 @@ package dev.stagewrite.store.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
@@ -31,12 +32,13 @@ final class BodyValueWriter implements KeyValueStore.ValueWriter {
   private long appendedBytes;
   private boolean ended;
 
-  BodyValueWriter(GroupClient group, GroupBodies bodies, String key, long sizeBytes) {
+  BodyValueWriter(
+      GroupClient group, GroupBodies bodies, String key, long sizeBytes, CachePolicy cachePolicy) {
     this.group = group;
     this.key = key;
     this.sizeBytes = sizeBytes;
     body = group.allocateBody(sizeBytes);
-    upload = body.map(bodies::startUpload);
+    upload = body.map(allocated -> bodies.startUpload(allocated, cachePolicy));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.Codec;
@@ -24,7 +26,6 @@ import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.streams.WriteStream;
@@ -51,7 +52,7 @@ public final class ReplicatedStore implements KeyValueStore {
   private final Topology topology;
   private final DataDirectory directory;
   private final Vertx vertx;
-  private final Vertx raftVertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final Vertx raftVertx = EventLoops.createVertx(1);
   private final Map<Integer, LocalGroup> localGroups = new ConcurrentHashMap<>();
   private final List<GroupClient> groupClients = new ArrayList<>();
   private final List<GroupBodies> groupBodies = new ArrayList<>();
@@ -191,10 +192,11 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
-  public ValueWriter startWrite(String key, long sizeBytes) {
+  public ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy) {
     return sizeBytes <= BodyId.INLINE_LIMIT_BYTES
         ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes)
-        : new BodyValueWriter(getGroupClient(key), getGroupBodies(key), key, sizeBytes);
+        : new BodyValueWriter(
+            getGroupClient(key), getGroupBodies(key), key, sizeBytes, cachePolicy);
   }
 
   @Override

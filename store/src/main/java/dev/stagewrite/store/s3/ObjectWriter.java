@@ -1,5 +1,6 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
@@ -51,7 +52,11 @@ final class ObjectWriter {
       String storeKey,
       Map<String, String> headers,
       Condition condition) {
-    ValueWriter writer = store.startWrite(storeKey, body.getSizeBytes());
+    ValueWriter writer =
+        store.startWrite(
+            storeKey,
+            body.getSizeBytes(),
+            CachePolicy.parseHeader(request.getHeader(CachePolicy.HEADER_NAME)));
     return body.writeTo(writer)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))

@@ -28,7 +28,7 @@ class ChunkReceiverTest {
   private static final int REQUEST_COUNT = 30;
   private static final String RESULT_HEADER = "x-result";
 
-  private final Vertx vertx = Vertx.vertx();
+  private final Vertx vertx = EventLoops.createVertx(1);
   private final AtomicInteger receivedChunkCount = new AtomicInteger();
 
   private final Queue<Integer> chunkOffsets = new ConcurrentLinkedQueue<>();

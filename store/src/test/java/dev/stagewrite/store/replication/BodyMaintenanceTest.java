@@ -7,6 +7,7 @@ import static dev.stagewrite.store.replication.TestCluster.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BodyMaintenanceTest {
   private static final byte[] VALUE = createValue(1, 5_000_000);
@@ -67,7 +70,11 @@ class BodyMaintenanceTest {
   }
 
   private List<Path> putReplicatedValue() {
-    cluster.putValue(0, "key", VALUE);
+    return putReplicatedValue(CachePolicy.KEEP);
+  }
+
+  private List<Path> putReplicatedValue(CachePolicy cachePolicy) {
+    cluster.putValue(0, "key", VALUE, cachePolicy);
     Supplier<List<Path>> listCopies =
         () ->
             IntStream.range(0, 3)
@@ -112,6 +119,35 @@ class BodyMaintenanceTest {
         .hasMessageContaining("checksum mismatch");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void downloadSwitchesToPeerAtDamagedBlock(CachePolicy cachePolicy) throws IOException {
+    cluster.startAll();
+    List<Path> copies = putReplicatedValue(cachePolicy);
+    corruptByte(copies.get(0), 4_999_990);
+    Files.delete(copies.get(1));
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.downloadRange(node, "key", 7, VALUE.length - 8))
+          .isEqualTo(Arrays.copyOfRange(VALUE, 7, VALUE.length - 1));
+    }
+    waitUntil(
+        "all copies are intact", () -> copies.stream().allMatch(BodyMaintenanceTest::isIntact));
+  }
+
+  @Test
+  void uncachedUploadDropsStalledReplicaWhichLaterCopiesBody() throws IOException {
+    cluster.startAll();
+    cluster.isolateNode(2);
+    // It exceeds the window and the socket buffers.
+    byte[] value = createValue(2, 40_000_000);
+    String key = cluster.createKeys("key").get(0);
+    cluster.putValue(0, key, value, CachePolicy.BYPASS);
+    assertThat(cluster.downloadRange(1, key, 0, value.length)).isEqualTo(value);
+    cluster.healNetwork();
+    Path copy = cluster.getDirectory(0).relativize(cluster.listBodyFiles(0).get(0));
+    waitUntil("node 2 has a copy", () -> Files.exists(cluster.getDirectory(2).resolve(copy)));
+  }
+
   @Test
   void scrubRepairsCopyThatNobodyReads() throws IOException {
     cluster.settings = createSettings(Duration.ofMillis(100), TestCluster.SETTINGS.reservedBytes());
@@ -121,8 +157,9 @@ class BodyMaintenanceTest {
     waitUntil("the copy is intact", () -> isIntact(copy));
   }
 
-  @Test
-  void reclaimsGarbageButNotUploadInProgress() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void reclaimsGarbageButNotUploadInProgress(CachePolicy cachePolicy) throws IOException {
     cluster.startAll();
     ValueWriter slow =
         cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", VALUE.length)));
@@ -136,7 +173,7 @@ class BodyMaintenanceTest {
     cluster.runCall(
         2,
         store -> {
-          ValueWriter discarded = store.startWrite("discarded", VALUE.length);
+          ValueWriter discarded = store.startWrite("discarded", VALUE.length, cachePolicy);
           return discarded
               .appendData(Buffer.buffer(VALUE))
               .onSuccess(unused -> discarded.discardValue());
@@ -194,6 +231,15 @@ class BodyMaintenanceTest {
         507,
         cluster.startCall(
             1, store -> writeValue(store, "key", new byte[20_000_000], Condition.NONE)));
+    assertFails(
+        507,
+        cluster.startCall(
+            2,
+            store ->
+                writeValue(
+                    store.startWrite("key", VALUE.length, CachePolicy.BYPASS),
+                    VALUE,
+                    Condition.NONE)));
     assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(0);

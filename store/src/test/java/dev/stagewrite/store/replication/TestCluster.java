@@ -3,25 +3,29 @@ package dev.stagewrite.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerSecurity;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.OpenOptions;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.HostAndPort;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,7 +125,7 @@ final class TestCluster implements AutoCloseable {
 
   void startNodes(int... indexes) throws IOException {
     for (int node : indexes) {
-      Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(2));
+      Vertx vertx = EventLoops.createVertx(2);
       try {
         nodes.put(
             node,
@@ -224,7 +228,11 @@ final class TestCluster implements AutoCloseable {
 
   static Future<Outcome> writeValue(
       KeyValueStore store, String key, byte[] value, Condition condition) {
-    KeyValueStore.ValueWriter writer = store.startWrite(key, value.length);
+    return writeValue(store.startWrite(key, value.length), value, condition);
+  }
+
+  static Future<Outcome> writeValue(
+      KeyValueStore.ValueWriter writer, byte[] value, Condition condition) {
     Future<Void> appended = Future.succeededFuture();
     for (int offset = 0; offset < value.length; offset += 300_001) {
       Buffer chunk =
@@ -243,7 +251,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   void putValue(int node, String key, byte[] value) {
-    assertThat(this.<Outcome>runCall(node, store -> writeValue(store, key, value, Condition.NONE)))
+    putValue(node, key, value, CachePolicy.KEEP);
+  }
+
+  void putValue(int node, String key, byte[] value, CachePolicy cachePolicy) {
+    assertThat(
+            this.<Outcome>runCall(
+                node,
+                store ->
+                    writeValue(
+                        store.startWrite(key, value.length, cachePolicy), value, Condition.NONE)))
         .isEqualTo(Outcome.WRITTEN);
   }
 
@@ -271,6 +288,34 @@ final class TestCluster implements AutoCloseable {
                     .fileSystem()
                     .openBlocking(file.toString(), new OpenOptions())));
     return Files.readAllBytes(file);
+  }
+
+  /** Reads through an HTTP response, which a node fills with {@code sendfile} or direct I/O. */
+  byte[] downloadRange(int index, String key, int offset, int length) throws IOException {
+    Node node = nodes.get(index);
+    Entry entry = getEntry(index, key).orElseThrow();
+    HttpServer server =
+        node.vertx()
+            .createHttpServer()
+            .requestHandler(
+                request ->
+                    node.store()
+                        .sendValue(
+                            entry,
+                            offset,
+                            length,
+                            request
+                                .response()
+                                .putHeader("Content-Length", Integer.toString(length)))
+                        .onFailure(failure -> request.connection().close()))
+            .listen(0, HOST)
+            .await();
+    try (InputStream content =
+        URI.create("http://" + HOST + ":" + server.actualPort()).toURL().openStream()) {
+      return content.readAllBytes();
+    } finally {
+      server.close().await();
+    }
   }
 
   List<Path> listBodyFiles(int node) {

@@ -2,6 +2,7 @@ package dev.stagewrite.store.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 final class InMemoryKeyValueStore implements KeyValueStore {
   final NavigableMap<String, Entry> entries =
       Collections.synchronizedNavigableMap(new TreeMap<>(Keys.ORDER));
+  volatile CachePolicy lastCachePolicy = CachePolicy.KEEP;
   final AtomicInteger openWriterCount = new AtomicInteger();
   volatile boolean isReady = true;
 
@@ -54,7 +56,8 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public ValueWriter startWrite(String key, long sizeBytes) {
+  public ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy) {
+    lastCachePolicy = cachePolicy;
     Buffer value = Buffer.buffer();
     openWriterCount.incrementAndGet();
     return new ValueWriter() {

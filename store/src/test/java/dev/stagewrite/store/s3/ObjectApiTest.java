@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.zip.Checksum;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -24,6 +27,19 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Buckets and objects through the unmodified AWS SDK. */
 class ObjectApiTest extends ServerFixture {
+  @ParameterizedTest
+  @CsvSource({"bypass, BYPASS", "unknown, KEEP"})
+  void passesCacheHintToBackend(String header, CachePolicy expected) {
+    client.putObject(
+        request ->
+            request
+                .bucket(BUCKET)
+                .key("key")
+                .overrideConfiguration(options -> options.putHeader("x-stagewrite-cache", header)),
+        RequestBody.fromString("text"));
+    assertThat(backend.lastCachePolicy).isEqualTo(expected);
+  }
+
   @Test
   void storesSignedChunksWithEachChecksum() {
     for (ChecksumAlgorithm algorithm :

@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.chunk.EventLoops;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Vertx;
@@ -42,7 +43,7 @@ abstract class ServerFixture {
           "token");
   static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  final Vertx vertx = Vertx.vertx();
+  final Vertx vertx = EventLoops.createVertx(8);
   final InMemoryKeyValueStore backend = new InMemoryKeyValueStore();
   final URI endpoint = URI.create("http://127.0.0.1:" + startServer(VARIABLES));
   final S3Client client =
