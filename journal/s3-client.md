@@ -55,6 +55,29 @@ Parts of a multipart upload always use it, since stores differ in their support 
 - After one broken connection, the endpoint's idle connections are closed. Otherwise a restarted
   node would cost one retry, with backoff, for each pooled connection.
 
+## Check against the SDK
+
+A checker who did not write the client sent the same requests through it and through `S3Client` 2.59.7 to one local stub, in
+26 cases, and compared the requests, the results and the retries. The S3 documentation was that in botocore's service model. The SDK's
+source was available only as single files of older commits: `AwsErrorCode`, `SdkDefaultRetrySetting`, `XmlDomParser`,
+`DecorateErrorFromResponseBodyUnmarshaller` and three S3 interceptors. Nothing ran against AWS. `AwsBehaviorTest` has each fault.
+
+| Fault | The SDK or the documentation | Fix |
+|---|---|---|
+| Any 404, such as a proxy's, meant that the object is missing | Only `NoSuchKey` does | A 404 to a GET needs an S3 error code. A HEAD response has none, and a refused write is read back |
+| Every error inside a 200 was retried and reported as an outage, also `AccessDenied` and `PreconditionFailed` | It is handled by its code | The same |
+| A completion that got 409 was repeated, and one that got `NoSuchUpload` failed | After 409 the upload must start again | Both start it again |
+| `BandwidthLimitExceeded` and `InternalError` with status 400 were not retried | Retried | The SDK's lists replace the client's own |
+| No download was verified | The SDK asks AWS for a trailing MD5 | Whole objects are verified by CRC32C. S3 has no documented checksum for a range |
+| XML bodies had no content type, and errors no request id | Both are present | Added |
+
+No fault: the encoding of keys, prefixes and continuation tokens; `+` in listed keys; `Content-Length: 0` on a POST; empty objects;
+`Content-Encoding`; the regional endpoint of us-east-1; the markers of upload listings. Neither client follows a 307 or retries `BadDigest`,
+`IncompleteBody` or `ExpiredToken`.
+
+Three differences remain on purpose. The SDK takes an empty 200 for an empty listing, which would drop input; the client retries it. The
+payload is unsigned, as measured above. The backoff ends at 0.5 s instead of 20 s, so that writes resume soon after an election.
+
 ## The local store
 
 A review found three gaps in durability and atomicity, all fixed, none reproduced by a power loss:

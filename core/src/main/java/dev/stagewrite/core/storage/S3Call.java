@@ -20,6 +20,8 @@ final class S3Call {
     T readResponse(ClassicHttpResponse response, InputStream body) throws IOException;
   }
 
+  static final String CRC32C_HEADER = "x-amz-checksum-crc32c";
+
   final String method;
   final Location location;
   final String key;
@@ -81,11 +83,17 @@ final class S3Call {
     }
     return checksum == S3Settings.UploadChecksum.MD5
         ? setHeader("content-md5", Base64.getEncoder().encodeToString(computeMd5(content)))
-        : setHeader(
-            "x-amz-checksum-crc32c",
-            Base64.getEncoder()
-                .encodeToString(
-                    ByteBuffer.allocate(Integer.BYTES).putInt(content.getCrc32c()).array()));
+        : setHeader(CRC32C_HEADER, encodeCrc32c(content));
+  }
+
+  S3Call setDocument(Payload document) {
+    return setPayload(document, S3Settings.UploadChecksum.MD5)
+        .setHeader("content-type", "application/xml");
+  }
+
+  static String encodeCrc32c(Payload content) {
+    return Base64.getEncoder()
+        .encodeToString(ByteBuffer.allocate(Integer.BYTES).putInt(content.getCrc32c()).array());
   }
 
   S3Call setCondition(WriteCondition condition) {

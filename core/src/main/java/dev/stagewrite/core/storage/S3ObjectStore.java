@@ -49,7 +49,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       return Optional.empty();
     }
     return transport.sendCall(
-        S3Call.ofObject("GET", location).expectStatuses(404),
+        S3Call.ofObject("GET", location)
+            .setHeader(
+                "x-amz-checksum-mode",
+                settings.checksum() == UploadChecksum.CRC32C ? "ENABLED" : null)
+            .expectStatuses(404),
         (response, body) -> {
           long sizeBytes = response.getEntity().getContentLength();
           if (sizeBytes > Integer.MAX_VALUE - 8) {
@@ -60,8 +64,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           if (sizeBytes > 0) {
             readFully(body, content, content.length);
           }
+          verifyChecksum(response, content);
           return new StoredObject(content, getHeader(response, "ETag"));
         });
+  }
+
+  /** A value that ends in "-N" is the checksum of a multipart object's part checksums. */
+  private static void verifyChecksum(HttpResponse response, byte[] content) throws IOException {
+    Header checksum = response.getFirstHeader(S3Call.CRC32C_HEADER);
+    if (checksum != null
+        && !checksum.getValue().contains("-")
+        && !checksum.getValue().equals(S3Call.encodeCrc32c(Payload.of(content)))) {
+      throw new IOException("The response body does not match its " + checksum);
+    }
   }
 
   @Override
@@ -132,13 +147,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public Optional<String> putObject(Location location, Payload payload, WriteCondition condition) {
     if (payload.getSizeBytes() > settings.maximumPutBytes()) {
-      return uploadParts(location, payload, condition);
+      return putMultipartObject(location, payload, condition);
     }
     return transport.sendCall(
         S3Call.ofObject("PUT", location)
             .setPayload(payload, settings.checksum())
             .setCondition(condition),
         (response, body) -> getHeader(response, "ETag"));
+  }
+
+  private Optional<String> putMultipartObject(
+      Location location, Payload payload, WriteCondition condition) {
+    try {
+      return RetryPolicy.ofTimeout(settings.retryTimeout())
+          .retryOn(ErrorCode.CONFLICT, () -> uploadParts(location, payload, condition));
+    } catch (StagewriteException e) {
+      // To callers, CONFLICT would mean that the table has changed.
+      throw e.getCode() == ErrorCode.CONFLICT
+          ? new StagewriteException(ErrorCode.STORE_UNAVAILABLE, String.valueOf(e.getMessage()), e)
+          : e;
+    }
   }
 
   /** An upload that fails is left to cleanup, which lists and aborts it. */
@@ -171,19 +199,30 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3Call completion =
         S3Call.ofObject("POST", location)
             .setParameter("uploadId", uploadId)
-            .setPayload(
-                S3Xml.formatDocument("CompleteMultipartUpload", "Part", parts), UploadChecksum.MD5)
+            .setDocument(S3Xml.formatDocument("CompleteMultipartUpload", "Part", parts))
             .setCondition(condition);
     completion.writtenBytes = payload.getSizeBytes();
-    Optional<String> etag =
-        transport.sendCall(
-            completion,
-            (response, body) ->
-                S3Xml.getText(S3Xml.parseResult(body, "CompleteMultipartUploadResult"), "ETag"));
-    if (etag.isEmpty()) {
-      abortUpload(new IncompleteUpload(location, uploadId));
+    return completeUpload(new IncompleteUpload(location, uploadId), completion);
+  }
+
+  /** Aborts an upload that the store will never complete. */
+  private Optional<String> completeUpload(IncompleteUpload upload, S3Call completion) {
+    try {
+      Optional<String> etag =
+          transport.sendCall(
+              completion,
+              (response, body) ->
+                  S3Xml.getText(S3Xml.parseResult(body, "CompleteMultipartUploadResult"), "ETag"));
+      if (etag.isEmpty()) {
+        abortUpload(upload);
+      }
+      return etag;
+    } catch (StagewriteException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        abortUpload(upload);
+      }
+      throw e;
     }
-    return etag;
   }
 
   @Override
@@ -248,7 +287,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3Call call =
         S3Call.ofBucket("POST", first)
             .setParameter("delete", "")
-            .setPayload(S3Xml.formatDocument("Delete", "Object", keys), UploadChecksum.MD5);
+            .setDocument(S3Xml.formatDocument("Delete", "Object", keys));
     call.writtenBytes = keys.size() * DELETE_COST_BYTES;
     return requestDocument(call, "DeleteResult").getElementsByName("Error").stream()
         .map(

@@ -16,11 +16,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +26,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HeaderElements;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHeaders;
@@ -45,19 +42,6 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 final class S3Transport implements AutoCloseable {
   static final int BUFFER_BYTES = 128 << 10;
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
-
-  /** Transient errors that S3 reports with status 400. */
-  private static final Set<String> RETRYABLE_ERROR_CODES =
-      Set.of(
-          "RequestTimeout",
-          "RequestTimeoutException",
-          "PriorRequestNotComplete",
-          "Throttling",
-          "ThrottlingException",
-          "KMS.ThrottlingException",
-          "RequestLimitExceeded",
-          "RequestThrottled",
-          "SlowDown");
 
   private final S3Settings settings;
   private final Clock clock;
@@ -192,12 +176,7 @@ final class S3Transport implements AutoCloseable {
                     entity == null ? InputStream.nullInputStream() : entity.getContent(),
                     call.writtenBytes);
             try {
-              if (response.getCode() / 100 == 2) {
-                return Optional.of(reader.readResponse(response, body));
-              }
-              checkRefusal(
-                  endpoint.signer, call, response, body.readNBytes(MAXIMUM_ERROR_BYTES), signedAt);
-              return Optional.empty();
+              return readResponse(endpoint.signer, call, reader, response, body, signedAt);
             } finally {
               timer.resumeTimeout();
             }
@@ -252,52 +231,31 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
-  /** Throws unless the error response has a status that the call expects. */
-  private void checkRefusal(
-      S3Signer signer, S3Call call, ClassicHttpResponse response, byte[] body, Instant signedAt) {
+  private <T> Optional<T> readResponse(
+      S3Signer signer,
+      S3Call call,
+      ResponseReader<T> reader,
+      ClassicHttpResponse response,
+      InputStream body,
+      Instant signedAt)
+      throws IOException {
     int status = response.getCode();
-    S3Xml.ErrorDocument error = S3Xml.parseError(body);
-    if (error.code().equals("NoSuchBucket")) {
-      throw StagewriteException.ofInvalidInput(
-          "Bucket '%s' does not exist", call.location.getBucket());
+    S3Xml.ErrorDocument error;
+    try {
+      if (status / 100 == 2) {
+        return Optional.of(reader.readResponse(response, body));
+      }
+      error = S3Xml.parseError(body.readNBytes(MAXIMUM_ERROR_BYTES));
+    } catch (S3Xml.EmbeddedErrorException e) {
+      status = e.getStatus();
+      error = e.error;
     }
     boolean isSkewed = (status == 400 || status == 403) && signer.correctClock(response, signedAt);
-    if (call.expectedStatuses.contains(status)
-        && !isSkewed
-        && !error.code().equals("NoSuchUpload")) {
-      return;
+    S3Refusal refusal = new S3Refusal(call, status, error, isSkewed);
+    if (!refusal.isExpected()) {
+      throw refusal.toException(response, settings.region());
     }
-    if (error.code().equals("NoSuchUpload") && call.method.equals("DELETE")) {
-      return;
-    }
-    boolean isRetryable =
-        isSkewed
-            || status == 408
-            || status == 409
-            || status == 429
-            || (status >= 500 && status != 501 && status != 507)
-            || RETRYABLE_ERROR_CODES.contains(error.code());
-    Header region = response.getFirstHeader("x-amz-bucket-region");
-    String advice = "";
-    if (region != null && !region.getValue().equals(settings.region())) {
-      advice = "; set AWS_REGION=" + region.getValue();
-    } else if (status == 403 && error.code().isEmpty()) {
-      advice = "; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their permissions";
-    } else if ((status == 400 || status == 501)
-        && error.message().toLowerCase(Locale.ROOT).contains("checksum")) {
-      advice = "; if the store does not support checksum headers, set STAGEWRITE_S3_CHECKSUM=md5";
-    }
-    throw new StagewriteException(
-        isRetryable ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE,
-        (call
-                    + " failed with HTTP "
-                    + status
-                    + " "
-                    + error.code()
-                    + (error.message().isEmpty() ? "" : ": " + error.message()))
-                .strip()
-            + advice,
-        null);
+    return Optional.empty();
   }
 
   @Override

@@ -21,6 +21,27 @@ final class S3Xml {
   /** The fields of an error response; both are empty if it has no such document. */
   record ErrorDocument(String code, String message) {}
 
+  /** An error document in a response with status 200. */
+  static final class EmbeddedErrorException extends IOException {
+    private static final long serialVersionUID = 1;
+    final transient ErrorDocument error;
+
+    EmbeddedErrorException(ErrorDocument error) {
+      this.error = error;
+    }
+
+    /** Returns the error's usual status if that decides how it is handled, and otherwise 200. */
+    int getStatus() {
+      return switch (error.code()) {
+        case "NoSuchKey" -> 404;
+        case "ConditionalRequestConflict", "OperationAborted" -> 409;
+        case "PreconditionFailed" -> 412;
+        case "ServiceUnavailable" -> 503;
+        default -> 200;
+      };
+    }
+  }
+
   private S3Xml() {}
 
   /**
@@ -30,16 +51,11 @@ final class S3Xml {
   static XmlElement parseResult(InputStream body, String rootName) throws IOException {
     try {
       XmlElement root = XmlDomParser.parse(new ByteArrayInputStream(body.readAllBytes()));
+      if (root.elementName().equals("Error")) {
+        throw new EmbeddedErrorException(toError(root));
+      }
       if (!rootName.equals(root.elementName())) {
-        throw new IOException(
-            "Expected "
-                + rootName
-                + ", but got "
-                + root.elementName()
-                + " "
-                + getText(root, "Code")
-                + " "
-                + getText(root, "Message"));
+        throw new IOException("Expected " + rootName + ", but got " + root.elementName());
       }
       return root;
     } catch (SdkClientException e) {
@@ -53,10 +69,14 @@ final class S3Xml {
           body.length == 0
               ? XmlElement.empty()
               : XmlDomParser.parse(new ByteArrayInputStream(body));
-      return new ErrorDocument(getText(root, "Code"), getText(root, "Message"));
+      return toError(root);
     } catch (SdkClientException e) {
       return new ErrorDocument("", "");
     }
+  }
+
+  private static ErrorDocument toError(XmlElement root) {
+    return new ErrorDocument(getText(root, "Code"), getText(root, "Message"));
   }
 
   /** Returns the text of a child element, or the empty string. */

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +32,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /** The S3 client against a local stub that answers as AWS documents, unlike the bundled store. */
@@ -167,6 +171,88 @@ class AwsBehaviorTest {
     assertThat(requests.get(1))
         .startsWith("GET /bucket/a//../b%20%2B%25%3D%3F%23%C3%A9%2A~ ")
         .contains("token-1");
+  }
+
+  private static String formatError(int status, String code) {
+    return formatResponse(
+        status, "x-amz-request-id: request-7", "<Error><Code>" + code + "</Code></Error>");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BandwidthLimitExceeded", "InternalError", "KMS.ThrottlingException"})
+  void retriesTransientErrorWithStatus400(String code) {
+    responder =
+        (request, output) ->
+            output.print(
+                requests.size() == 1
+                    ? formatError(400, code)
+                    : formatResponse(200, "ETag: 1", "a"));
+    try (S3ObjectStore store = createStore()) {
+      assertThat(store.readObject(OBJECT)).hasSize(1);
+    }
+  }
+
+  @Test
+  void reportsPermanentErrorWithStatus200AndItsRequestId() {
+    responder = (request, output) -> output.print(formatError(200, "AccessDenied"));
+    try (S3ObjectStore store = createStore()) {
+      assertThatThrownBy(() -> store.deleteObjects(List.of(OBJECT)))
+          .hasMessageContainingAll("AccessDenied", "request-7");
+    }
+    assertThat(requests).hasSize(1);
+    assertThat(requests.get(0)).contains("content-type: application/xml");
+  }
+
+  @Test
+  void doesNotTakeAProxys404ForAMissingObject() {
+    responder = (request, output) -> output.print(formatResponse(404, "Server: proxy", "no route"));
+    try (S3ObjectStore store = createStore()) {
+      assertThatThrownBy(() -> store.getObject(OBJECT)).hasMessageContaining("HTTP 404");
+    }
+  }
+
+  @Test
+  void readsAnObjectAgainIfItsChecksumDiffers() {
+    responder =
+        (request, output) ->
+            output.print(
+                formatResponse(
+                    200,
+                    "ETag: 1\r\nx-amz-checksum-crc32c: Nks/tw==",
+                    requests.size() == 1 ? "abd" : "abc"));
+    try (S3ObjectStore store = createStore()) {
+      assertThat(store.readObject(OBJECT)).asString(UTF_8).isEqualTo("abc");
+    }
+    assertThat(requests.get(0)).contains("x-amz-checksum-mode: ENABLED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "409, ConditionalRequestConflict, whole",
+    "200, ConditionalRequestConflict, whole",
+    "404, NoSuchUpload, whole",
+    "200, PreconditionFailed,"
+  })
+  void neverRepeatsACompletionThatCannotSucceed(int status, String code, String expectedEtag) {
+    responder =
+        (request, output) -> {
+          String result =
+              request.startsWith("POST /bucket/object?uploads")
+                  ? "<InitiateMultipartUploadResult><UploadId>%d</UploadId></InitiateMultipartUploadResult>"
+                      .formatted(requests.size())
+                  : "<CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>";
+          output.print(
+              request.startsWith("POST /bucket/object?uploadId=1 ")
+                  ? formatError(status, code)
+                  : formatResponse(200, "ETag: part", result));
+        };
+    try (S3ObjectStore store =
+        new S3ObjectStore(createSettings(Duration.ofMinutes(1)).withMaximumPutBytes(1))) {
+      assertThat(store.putObject(OBJECT, Payload.of(new byte[2]), WriteCondition.IF_ABSENT))
+          .isEqualTo(Optional.ofNullable(expectedEtag));
+    }
+    assertThat(requests)
+        .anyMatch(request -> request.startsWith("DELETE /bucket/object?uploadId=1 "));
   }
 
   @Test
