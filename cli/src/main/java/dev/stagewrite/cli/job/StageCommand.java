@@ -49,24 +49,32 @@ final class StageCommand implements Runnable {
     if (files.isEmpty() != isEmpty) {
       throw StagewriteException.ofInvalidInput("Pass either at least one FILE or --empty");
     }
-    output.printResult(
-        job.applyUnlessEnded(
-            openedJob ->
-                StagingSummary.stageBatches(
-                    openedJob, index, index, unused -> stageFiles(openedJob)),
-            StagingSummary::ofCommitted));
+    output.printResult(job.applyUnlessEnded(this::stageBatch, StagingSummary::ofCommitted));
   }
 
-  private Optional<Fragment> stageFiles(Job openedJob) {
+  private StagingSummary stageBatch(Job openedJob) {
     if (!openedJob.getPlan().options().containsKey(OpenCommand.BATCH_COUNT_OPTION)) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' was not opened with --batch-count, so its batches cannot be replaced with files",
           openedJob.getId());
     }
-    Attempt attempt = openedJob.startAttempt(index);
     try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
-      ParquetImporter.stageFiles(engine, files, openedJob.getSpec(), attempt);
+      StagingSummary summary =
+          StagingSummary.stageBatches(
+              openedJob, index, index, unused -> stageFiles(engine, openedJob));
+      long rowCount = ParquetImporter.countRows(engine, files);
+      if (rowCount != summary.rowCount()) {
+        throw StagewriteException.ofInvalidInput(
+            "Batch %d of job '%s' is staged with %d rows, but these files have %d and were not added. Pass all files of a batch in one call; to replace a staged batch, abort the job",
+            index, openedJob.getId(), summary.rowCount(), rowCount);
+      }
+      return summary;
     }
+  }
+
+  private Optional<Fragment> stageFiles(Engine engine, Job openedJob) {
+    Attempt attempt = openedJob.startAttempt(index);
+    ParquetImporter.stageFiles(engine, files, openedJob.getSpec(), attempt);
     return attempt.stageFragment();
   }
 }

@@ -30,6 +30,13 @@ public final class ParquetImporter {
     return scanFile(engine, file, sql -> OutputTypes.toSchema(engine, sql));
   }
 
+  /** Returns the number of rows in local Parquet files. */
+  public static long countRows(Engine engine, List<Path> files) {
+    Function<String, Long> counter =
+        sql -> engine.query("SELECT count(*) FROM (" + sql + ")", row -> row.getLong(1)).get(0);
+    return files.stream().mapToLong(file -> scanFile(engine, file, counter)).sum();
+  }
+
   /**
    * Writes the rows of local Parquet files to {@code attempt}. Columns are matched by name; a file
    * that does not fit the schema of {@code spec} is refused.
