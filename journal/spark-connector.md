@@ -53,6 +53,11 @@ of the same query, and Spark's application id changes with each retry. So the id
 only way to write: `CREATE TABLE ... USING`, `saveAsTable` and temporary views are refused, so `INSERT` has no target. The
 Java API and the coordinator's API already take the id as a required argument.
 
+A required id invites a constant one, in a loop or as a session setting, and every append after the first would then be skipped with
+only a warning. A session therefore remembers the plan hash of each id that it committed, and refuses another plan. The hash is not
+stored with the job: it includes object identities, so a new process could not repeat it. For the same reason, a retry within the
+session that rebuilds an RDD or a UDF gets this error too.
+
 ## A rerun after a lost driver
 
 A rerun may have another partition count, and its rows may be distributed differently, so no staged batch can be reused. It

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -257,11 +258,30 @@ final class ConnectorTest {
   }
 
   @Test
+  void refusesAJobIdThatTheSessionCommittedFromAnotherQuery(@TempDir Path directory) {
+    String input = directory.resolve("input").toString();
+    createRows(0, 10).write().parquet(input);
+    Consumer<String> append =
+        filter ->
+            createWriter(spark.read().parquet(input).where(filter), "append")
+                .option("job-id", "nightly")
+                .save(table.toString());
+    append.accept("id < 5");
+    append.accept("id < 5");
+    assertThatThrownBy(() -> append.accept("id >= 5")).hasMessageContaining("its own job-id");
+    assertRows(createRows(0, 5));
+  }
+
+  @Test
   void doesNotRunTheQueryOfACommittedJobId() {
     createWriter(createRows(0, 10), "append").option("job-id", "nightly").save(table.toString());
     long fileCount = countFiles(table, ".*");
     Dataset<Row> failingRows =
-        createRows(0, 10).where("assert_true(id < 0) IS NULL").repartition(3);
+        spark
+            .newSession()
+            .createDataFrame(createRows(0, 10).javaRDD(), createRows(0, 10).schema())
+            .where("assert_true(id < 0) IS NULL")
+            .repartition(3);
     createWriter(failingRows, "append").option("job-id", "nightly").save(table.toString());
     assertThatThrownBy(
             () ->

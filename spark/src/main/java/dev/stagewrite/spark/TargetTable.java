@@ -117,6 +117,13 @@ final class TargetTable implements SupportsWrite {
     return isDynamic && isPartitioned ? WriteMode.OVERWRITE_PARTITIONS : WriteMode.OVERWRITE;
   }
 
+  private void reportOutcome(JobRequest request) {
+    long version = Committer.getOutcome(options.jobId(), request.openJob(1).state()).version();
+    CommittedQueries.checkSameQuery(options);
+    LOGGER.warn(
+        "job={} was already committed as version {}; nothing is written", options.jobId(), version);
+  }
+
   private Write createWrite(JobRequest request) {
     if (request.mode() == WriteMode.APPEND && options.isJobIdGenerated()) {
       throw StagewriteException.ofInvalidInput(
@@ -126,11 +133,7 @@ final class TargetTable implements SupportsWrite {
       return new V1Write() {
         @Override
         public InsertableRelation toInsertableRelation() {
-          return (data, overwrite) ->
-              LOGGER.warn(
-                  "job={} was already committed as version {}; nothing is written",
-                  options.jobId(),
-                  Committer.getOutcome(options.jobId(), request.openJob(1).state()).version());
+          return (data, overwrite) -> reportOutcome(request);
         }
       };
     }
