@@ -25,6 +25,22 @@ are the likely cause, and are now a class and a loop. The crash was too rare to 
 The cache was also rebuilt without a change. Its key included the `total` line of `ls`, and the jars' block count
 grew by 8 after they were written. The key now lists only the files.
 
+## Temporary files
+
+Three hours of tests and benchmarks left 9 GB in the temporary directory. `TemporaryFilesTest` reproduces the causes.
+
+| File | Left by | Fix |
+|---|---|---|
+| `libduckdb_java*.so`, 71 MB | A killed JVM that ran without the launcher's cache | `NativeLibraries` finds the file in `/proc/self/maps` and deletes it once it is loaded |
+| The same, partial | An orderly exit during the background unpacking: the driver calls `deleteOnExit` only afterwards | A shutdown hook waits for the loader |
+| `snappy-*.so`, 0.3 MB | Any killed JVM that had used Avro, also under the launcher | The cache holds this library too; otherwise as for DuckDB |
+| `vertx-cache-*`, empty | A killed store | Vert.x's class path resolution is off |
+
+RocksDB already unpacks into the store's directory. Unpacking in the Maven build was rejected: the driver ignores an external library
+while its jar has one, so every module and every user of the Java API would need a rewritten jar. A cache in the temporary directory for
+users without a home was rejected too, because each short-lived container would pay for the training run. A JVM without the cache still
+leaves the file if it gets SIGKILL during the unpacking itself.
+
 ## The client of a cluster
 
 `run` on a cluster spent 0.5 s outside the job. Each row below is a mean of 6 or 8 runs against a server that answers

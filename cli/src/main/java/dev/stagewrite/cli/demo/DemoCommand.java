@@ -5,6 +5,7 @@ import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ public final class DemoCommand implements Callable<Integer> {
       throw StagewriteException.ofInvalidInput(
           "--rows-per-file is %d; expected at least 1", rowsPerFile);
     }
-    Engine.preloadLibrary();
+    NativeLibraries.startLoading();
     Path directory = Files.createTempDirectory("stagewrite-demo-");
     Thread stopHook =
         new Thread(

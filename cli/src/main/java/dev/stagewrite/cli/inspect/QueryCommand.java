@@ -2,7 +2,7 @@ package dev.stagewrite.cli.inspect;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.TableQuery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ public final class QueryCommand implements Runnable {
 
   @Override
   public void run() {
-    Engine.preloadLibrary();
+    NativeLibraries.startLoading();
     output.printResult(
         new TableQuery(table.openTable().getEnvironment())
             .runQuery(table.getLocation(), version.getVersion(), sql, rowLimit));

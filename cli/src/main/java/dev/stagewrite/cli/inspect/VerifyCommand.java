@@ -2,7 +2,7 @@ package dev.stagewrite.cli.inspect;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
 import picocli.CommandLine.Command;
@@ -28,7 +28,7 @@ public final class VerifyCommand implements Runnable {
 
   @Override
   public void run() {
-    Engine.preloadLibrary();
+    NativeLibraries.startLoading();
     VerificationReport report =
         new TableVerifier(table.openTable().getEnvironment())
             .verifyTable(table.getLocation(), version.getVersion(), shouldRerun);

@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -79,7 +80,7 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Optional<CoordinatorClient> client = CoordinatorClient.fromVariables(System.getenv());
     if (client.isEmpty()) {
-      Engine.preloadLibrary();
+      NativeLibraries.startLoading();
     }
     InjectedFaults faults =
         new InjectedFaults(

@@ -9,7 +9,7 @@ import java.util.Map;
 /** Runs Stagewrite commands as child processes of this JVM. */
 public final class JavaProcesses {
   private static final List<String> INHERITED_OPTION_PREFIXES =
-      List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Xss");
+      List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Xss", JvmOptions.SNAPPY_DIRECTORY_PREFIX);
 
   private JavaProcesses() {}
 

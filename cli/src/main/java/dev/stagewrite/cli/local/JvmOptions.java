@@ -34,5 +34,8 @@ public final class JvmOptions {
           ? List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow")
           : List.of();
 
+  /** Precedes the directory from which Snappy loads its native library without unpacking it. */
+  public static final String SNAPPY_DIRECTORY_PREFIX = "-Dorg.xerial.snappy.lib.path=";
+
   private JvmOptions() {}
 }

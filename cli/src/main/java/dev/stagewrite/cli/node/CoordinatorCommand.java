@@ -7,7 +7,7 @@ import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -46,7 +46,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
-    Engine.preloadLibrary();
+    NativeLibraries.startLoading();
     Environment environment = Environment.fromVariables(System.getenv());
     Coordinator coordinator =
         new Coordinator(environment, Location.parse(state), listen.getNodeName(port));

@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeLibraries;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -79,7 +80,7 @@ public final class WorkerCommand implements Callable<Integer> {
         slotMemory == null
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
-    Engine.preloadLibrary();
+    NativeLibraries.startLoading();
     Worker worker = new Worker(Environment.fromVariables(System.getenv()), settings);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)

@@ -7,6 +7,7 @@ import dev.stagewrite.cli.startup.ArchiveRecorder.Archive;
 import dev.stagewrite.query.engine.Engine;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -19,11 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.xerial.snappy.OSInfo;
 
 /**
- * Fills the launcher's cache directory for one build and one JDK: DuckDB's native library outside
- * its jar, class data archives, and the JVM arguments of a store, of a cluster's client and of
- * every other command. The file {@code arguments} is written last.
+ * Fills the launcher's cache directory for one build and one JDK: native libraries outside their
+ * jars, class data archives, and the JVM arguments of a store, of a cluster's client and of every
+ * other command. The file {@code arguments} is written last.
  */
 public final class StartupCache {
   /** The jars that {@code run} needs on a cluster. Any service lookup opens every listed jar. */
@@ -50,6 +52,7 @@ public final class StartupCache {
         siblings.filter(Files::isDirectory).toList().forEach(Engine::deleteRecursively);
       }
       Files.createDirectories(directory);
+      unpackSnappyLibrary(directory);
       List<String> jars = new ArrayList<>();
       List<String> clientJars = new ArrayList<>();
       for (String jar : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
@@ -94,12 +97,26 @@ public final class StartupCache {
     Files.move(
         Files.write(
             file.resolveSibling("arguments.tmp"),
-            Stream.of(classOptions, JvmOptions.NATIVE_ACCESS, tuningOptions)
+            Stream.of(
+                    classOptions,
+                    List.of(JvmOptions.SNAPPY_DIRECTORY_PREFIX + file.getParent()),
+                    JvmOptions.NATIVE_ACCESS,
+                    tuningOptions)
                 .flatMap(List::stream)
                 .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
                 .toList()),
         file,
         StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Avro loads Snappy in every process that reads or writes a manifest. */
+  private static void unpackSnappyLibrary(Path directory) throws IOException {
+    String name = System.mapLibraryName("snappyjava");
+    try (InputStream library =
+        OSInfo.class.getResourceAsStream(
+            "native/" + OSInfo.getNativeLibFolderPathForCurrentOS() + "/" + name)) {
+      Files.copy(requireNonNull(library), directory.resolve(name));
+    }
   }
 
   /**

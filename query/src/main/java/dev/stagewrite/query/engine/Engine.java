@@ -1,7 +1,6 @@
 package dev.stagewrite.query.engine;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,16 +24,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A DuckDB instance that can reach only its scratch directory and the fetched inputs. Only {@link
  * #cancel} and {@link #isCancelled} are thread-safe.
  */
 public final class Engine implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Engine.class);
-  private static final String NATIVE_CLASS_NAME = "org.duckdb.DuckDBNative";
   // DuckDB reports the class of an error only as a prefix of its message.
   private static final Pattern INVALID_INPUT_PATTERN =
       Pattern.compile(
@@ -67,6 +62,7 @@ public final class Engine implements AutoCloseable {
 
   /** Starts an instance with a new scratch directory. */
   public Engine(EngineSettings settings) {
+    NativeLibraries.loadLibraries();
     scratchSpace = ScratchSpace.open(settings.scratchRoot());
     try {
       directory = scratchSpace.createDirectory();
@@ -113,23 +109,6 @@ public final class Engine implements AutoCloseable {
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
     return properties;
-  }
-
-  /**
-   * Starts loading DuckDB's native library in the background, so that the first engine starts
-   * sooner.
-   */
-  public static void preloadLibrary() {
-    Parallelism.createThreadFactory("stagewrite-preload")
-        .newThread(
-            () -> {
-              try {
-                Class.forName(NATIVE_CLASS_NAME);
-              } catch (ClassNotFoundException | LinkageError e) {
-                LOGGER.warn("Cannot load DuckDB's native library", e);
-              }
-            })
-        .start();
   }
 
   /** Returns the default parent of scratch directories. */
@@ -214,7 +193,7 @@ public final class Engine implements AutoCloseable {
       // reader holds the connection's lock. This monitor keeps the native connection alive instead.
       Field reference = DuckDBConnection.class.getDeclaredField("connRef");
       Method interrupt =
-          Class.forName(NATIVE_CLASS_NAME)
+          Class.forName(NativeLibraries.DUCKDB_CLASS_NAME)
               .getDeclaredMethod("duckdb_jdbc_interrupt", ByteBuffer.class);
       reference.setAccessible(true);
       interrupt.setAccessible(true);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.cli.local.JvmOptions;
+import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -21,11 +23,12 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CommandLineTest {
   private static final String SQL = "SELECT event_id, 'é' AS mark FROM events";
+  private Path directory;
   private Installation installation;
 
   @BeforeAll
   void unpackArchive(@TempDir Path parent) throws Exception {
-    Path directory = Files.createDirectory(parent.resolve("with space"));
+    directory = Files.createDirectory(parent.resolve("with space"));
     installation = new Installation(directory);
     Workload.generateInputs(Environment.of(new LocalObjectStore()), Location.of(directory), 3, 100);
   }
@@ -121,6 +124,13 @@ class CommandLineTest {
         .runCommand("job stage --index 0 events/000000.parquet events/000001.parquet" + job)
         .parseJson();
     installation.runCommand("job stage --index 1 --empty" + job).parseJson();
+    assertRefusal(
+        installation.runCommand("job stage --index 0 events/000002.parquet" + job),
+        2,
+        "is staged with 200 rows, but these files have 100");
+    installation
+        .runCommand("job stage --index 0 events/000001.parquet events/000000.parquet" + job)
+        .parseJson();
     assertThat(installation.runCommand("job commit" + job).parseJson().get("rowCount").longValue())
         .isEqualTo(200);
   }
@@ -191,6 +201,10 @@ class CommandLineTest {
       assertThat(committed.errors()).contains("client.jsa");
       assertRefusal(runClient("--partition-by absent"), 2, "absent");
       assertRefusal(runClient("--check 'FROM t'"), 6, "FROM t");
+      for (Node node : LocalCluster.open(directory.resolve("cluster")).getNodes("worker")) {
+        assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/maps")))
+            .contains("/libduckdb_java.so_", "/libsnappyjava.so");
+      }
       assertThat(runClient("--help").output()).contains("Example:");
     } finally {
       installation.runCommand("cluster stop --directory cluster");
