@@ -98,8 +98,12 @@ final class ColumnStatistics {
     long lowest = words[0];
     long highest = words[0];
     for (int index = 1; index < count; index++) {
-      lowest = Math.min(lowest, words[index]);
-      highest = Math.max(highest, words[index]);
+      long word = words[index];
+      // One unsigned comparison tests both bounds.
+      if (word - lowest + Long.MIN_VALUE > highest - lowest + Long.MIN_VALUE) {
+        lowest = Math.min(lowest, word);
+        highest = Math.max(highest, word);
+      }
     }
     addRange(column.toObject(lowest), column.toObject(highest));
   }

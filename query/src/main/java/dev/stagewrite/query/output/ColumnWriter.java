@@ -160,7 +160,7 @@ final class ColumnWriter {
         };
     long[] ids = scratch.reserveNumbers(values.getCount());
     if (enumLabels != null) {
-      dictionary.encodeValues(values, ids, Integer.MAX_VALUE);
+      dictionary.encodeIndexes(values, ids, enumLabels.getCount());
     } else if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES
         || !dictionary.encodeValues(values, ids, maximumCount)) {
       dictionary.freeze(previousCount);
