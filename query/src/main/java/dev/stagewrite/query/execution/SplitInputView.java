@@ -64,14 +64,12 @@ final class SplitInputView {
 
   /** Creates the view and runs {@code statements}. {@code batchCount} is that of the job. */
   void runWithView(BatchEngine engine, int batchCount, Runnable statements) {
-    FunctionScan scan = chooseFunctionScan(batchCount).orElse(null);
+    FunctionScan scan = chooseFunctionScan(engine, batchCount).orElse(null);
     if (scan == null) {
       engine.replaceView(formatView(fetchedFiles.getSelectSql()));
       statements.run();
       return;
     }
-    skipOutrankedRows(scan);
-    selectEnumColumns(engine, scan);
     engine.runWithScan(
         formatViews(scan),
         scan.file(),
@@ -86,20 +84,24 @@ final class SplitInputView {
   }
 
   /**
-   * The scan function is faster than DuckDB's reader where it filters rows, and where batches are
+   * The scan function is faster than DuckDB's reader where it filters rows or returns ENUMs, and where batches are
    * so small that sharing a prepared query matters. It first costs seconds of JIT compilation,
    * which a process with little work does not recover.
    */
-  private Optional<FunctionScan> chooseFunctionScan(int batchCount) {
+  private Optional<FunctionScan> chooseFunctionScan(BatchEngine engine, int batchCount) {
     List<RowFilter> keyFilters = new ArrayList<>();
     splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
     long sizeBytes = input.sumSizeBytes();
     boolean isLarge = sourceExchange != null || sizeBytes > SMALL_INPUT_BYTES;
     long workBytes = PROCESS_INPUT_BYTES.getAndAdd(sizeBytes) + sizeBytes * batchCount;
-    boolean needsFilter = isLarge && plan.firstRankWindow() == null;
-    return batchCount == 1 || (needsFilter && workBytes < BREAK_EVEN_BYTES)
-        ? Optional.empty()
-        : FunctionScan.findScan(fetchedFiles, keyFilters, needsFilter);
+    boolean isAlwaysFaster = !isLarge || plan.firstRankWindow() != null;
+    if (batchCount == 1 || (!isAlwaysFaster && workBytes < BREAK_EVEN_BYTES)) {
+      return Optional.empty();
+    }
+    Optional<FunctionScan> scan = FunctionScan.findScan(fetchedFiles, keyFilters);
+    scan.ifPresent(this::skipOutrankedRows);
+    scan.ifPresent(found -> selectEnumColumns(engine, found));
+    return scan.filter(found -> isAlwaysFaster || found.file().isFasterThanDuckDb(found.filters()));
   }
 
   private void skipOutrankedRows(FunctionScan scan) {

@@ -65,7 +65,7 @@ class ScanPropertyTest extends InputTestBase {
   private Optional<String> scanDigest(String name, List<InputFilter> filters, String condition) {
     List<String> digests = new ArrayList<>();
     try (FetchedInput fetched = fetchFile(name, filters)) {
-      FunctionScan.findScan(fetched, List.of(), false)
+      FunctionScan.findScan(fetched, List.of())
           .ifPresent(
               scan ->
                   function.runWithFile(
@@ -107,7 +107,7 @@ class ScanPropertyTest extends InputTestBase {
           (v % 600)::VARCHAR AS many, v::VARCHAR AS plain, repeat('x', 101) AS long, few AS other
         FROM range(60000) r(v)""");
     try (FetchedInput fetched = fetchFile("texts.parquet", List.of())) {
-      FunctionScan scan = FunctionScan.findScan(fetched, List.of(), false).orElseThrow();
+      FunctionScan scan = FunctionScan.findScan(fetched, List.of()).orElseThrow();
       scan.selectEnumColumns(Set.of("few", "two_bytes", "many", "plain", "long"), Set.of("c"));
       assertThat(scan.file().getEnumColumns().labels()).hasSize(303).endsWith("99", "a", "b", "c");
       function.runWithFile(

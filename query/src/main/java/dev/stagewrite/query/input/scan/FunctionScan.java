@@ -14,11 +14,9 @@ public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> fi
    * Returns the scan of {@code input}, if that is one local file that the function supports.
    *
    * @param addedFilters conditions that the query applies beside those of the input
-   * @param needsFilter whether to return nothing unless a filter makes the function faster than
-   *     DuckDB's reader
    */
   public static Optional<FunctionScan> findScan(
-      FetchedInput input, List<RowFilter> addedFilters, boolean needsFilter) {
+      FetchedInput input, List<RowFilter> addedFilters) {
     List<RowFilter> filters = new ArrayList<>(addedFilters);
     for (RangeFilter filter : input.listFilters()) {
       filters.add(
@@ -29,11 +27,10 @@ public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> fi
               filter.operator() == Operator.IS_NULL));
     }
     FetchedInput.LocalFile local = input.findOnlyFile().orElse(null);
-    if (local == null || (needsFilter && filters.isEmpty())) {
+    if (local == null) {
       return Optional.empty();
     }
     return ScanFile.indexPages(local.path(), local.schema(), local.rowGroups())
-        .filter(file -> !needsFilter || file.isFasterWithFilters(filters))
         .map(file -> new FunctionScan(input, file, filters));
   }
 

@@ -189,11 +189,14 @@ public final class ScanFile {
   }
 
   /**
-   * Returns whether the scan is expected to beat DuckDB's reader on a large file. It must apply a
-   * filter. Its Snappy library is the slower one, which only an IN filter makes up for, because
+   * Returns whether the scan is expected to beat DuckDB's reader on a large file. A quarter of
+   * its columns must be ENUMs, or it must apply a filter. Its Snappy library is the slower one, which of all filters only IN makes up for, because
    * DuckDB's reader applies those to no single row.
    */
-  public boolean isFasterWithFilters(List<RowFilter> filters) {
+  public boolean isFasterThanDuckDb(List<RowFilter> filters) {
+    if (4 * enumColumns.names().size() >= columns.size()) {
+      return true;
+    }
     boolean hasSnappy =
         pagesByColumn.stream()
             .flatMap(List::stream)
