@@ -16,7 +16,8 @@ public final class JvmOptions {
    * The parallel collector needs no safepoint polls in counted loops and no concurrent marking
    * (journal/parquet-scan.md). Less inlining compiles each loop once (journal/enum-columns.md).
    */
-  public static final List<String> WORKER = List.of("-XX:+UseParallelGC", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500");
+  public static final List<String> WORKER =
+      List.of("-XX:+UseParallelGC", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500");
 
   /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
   public static final List<String> COORDINATOR =

@@ -50,6 +50,7 @@ public final class Batch implements AutoCloseable {
 
   private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
   private final List<EncodedFile> resultFiles = new ArrayList<>();
+  private long waitingBytes;
   private Phase nextPhase = Phase.FETCH;
   private List<FetchedInput> fetchedInputs = List.of();
   private @Nullable FetchedInput fetchedFiles;
@@ -147,7 +148,11 @@ public final class Batch implements AutoCloseable {
       computeOutput(engine);
     } else {
       new SplitInputView(plan, runner.getSmallInputs(), input, sourceExchange, fetchedFiles)
-          .runWithView(engine, runner.getJob().getPlan().batchCount(), () -> computeOutput(engine));
+          .runWithView(
+              engine,
+              getInputSizeBytes(),
+              runner.getJob().getPlan().batchCount(),
+              () -> computeOutput(engine));
     }
   }
 
@@ -172,10 +177,9 @@ public final class Batch implements AutoCloseable {
   /** Keeps a file for the stage phase, unless so much is waiting that the heap could run out. */
   private void addResultFile(EncodedFile file) {
     outputSizeBytes.addAndGet(file.payload().getSizeBytes());
+    waitingBytes += file.payload().getSizeBytes();
     resultFiles.add(file);
-    if (resultFiles.size() == MAXIMUM_WAITING_FILE_COUNT
-        || resultFiles.stream().mapToLong(waiting -> waiting.payload().getSizeBytes()).sum()
-            > MAXIMUM_WAITING_BYTES) {
+    if (resultFiles.size() == MAXIMUM_WAITING_FILE_COUNT || waitingBytes > MAXIMUM_WAITING_BYTES) {
       uploadResultFiles();
     }
   }
@@ -193,6 +197,7 @@ public final class Batch implements AutoCloseable {
               file.upload(attempt);
             });
     resultFiles.clear();
+    waitingBytes = 0;
   }
 
   private StagewriteException explainFailure(StagewriteException failure) {

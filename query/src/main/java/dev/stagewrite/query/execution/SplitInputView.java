@@ -62,9 +62,12 @@ final class SplitInputView {
     this.fetchedFiles = fetchedFiles;
   }
 
-  /** Creates the view and runs {@code statements}. {@code batchCount} is that of the job. */
-  void runWithView(BatchEngine engine, int batchCount, Runnable statements) {
-    FunctionScan scan = chooseFunctionScan(engine, batchCount).orElse(null);
+  /**
+   * Creates the view and runs {@code statements}. {@code sizeBytes} is that of the batch, and
+   * {@code batchCount} that of the job.
+   */
+  void runWithView(BatchEngine engine, long sizeBytes, int batchCount, Runnable statements) {
+    FunctionScan scan = chooseFunctionScan(engine, sizeBytes, batchCount).orElse(null);
     if (scan == null) {
       engine.replaceView(formatView(fetchedFiles.getSelectSql()));
       statements.run();
@@ -84,17 +87,16 @@ final class SplitInputView {
   }
 
   /**
-   * The scan function is faster than DuckDB's reader where it filters rows or returns ENUMs, and where batches are
-   * so small that sharing a prepared query matters. It first costs seconds of JIT compilation,
-   * which a process with little work does not recover.
+   * The scan function is faster than DuckDB's reader where it filters rows or returns ENUMs, and
+   * where batches are so small that sharing a prepared query matters. It first costs seconds of JIT
+   * compilation, which a process with little work does not recover.
    */
-  private Optional<FunctionScan> chooseFunctionScan(BatchEngine engine, int batchCount) {
+  private Optional<FunctionScan> chooseFunctionScan(
+      BatchEngine engine, long sizeBytes, int batchCount) {
     List<RowFilter> keyFilters = new ArrayList<>();
     splitInput.columns().forEach(column -> addKeyFilters(column, keyFilters));
-    long sizeBytes = input.sumSizeBytes();
-    boolean isLarge = sourceExchange != null || sizeBytes > SMALL_INPUT_BYTES;
     long workBytes = PROCESS_INPUT_BYTES.getAndAdd(sizeBytes) + sizeBytes * batchCount;
-    boolean isAlwaysFaster = !isLarge || plan.firstRankWindow() != null;
+    boolean isAlwaysFaster = sizeBytes <= SMALL_INPUT_BYTES || plan.firstRankWindow() != null;
     if (batchCount == 1 || (!isAlwaysFaster && workBytes < BREAK_EVEN_BYTES)) {
       return Optional.empty();
     }

@@ -1,11 +1,11 @@
 package dev.stagewrite.query.output;
 
-import java.util.HexFormat;
-import java.nio.ByteOrder;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 

@@ -1,7 +1,8 @@
 package dev.stagewrite.query.output;
 
-import java.util.Arrays;
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
+import java.util.Arrays;
 
 /** Numbers distinct values in order of first appearance. A hash table with linear probing. */
 final class ValueDictionary {
@@ -58,7 +59,10 @@ final class ValueDictionary {
     return true;
   }
 
-  /** As {@link #encodeValues} without a limit, for numbers below {@code bound}, which need no hash. A dictionary uses only one of the two methods. */
+  /**
+   * As {@link #encodeValues} without a limit, for numbers below {@code bound}, which need no hash.
+   * A dictionary uses only one of the two methods.
+   */
   void encodeIndexes(ValueBuffer source, long[] ids, int bound) {
     slots = slots.length < bound ? Arrays.copyOf(slots, bound) : slots;
     int[] table = slots;
@@ -66,7 +70,7 @@ final class ValueDictionary {
     int count = source.getCount();
     for (int index = 0; index < count; ) {
       for (int entry; index < count && (entry = table[(int) words[index]]) != 0; index++) {
-        ids[index] = entry - 1;
+        ids[index] = entry - 1L;
       }
       if (index < count) {
         values.addValue(source, index);

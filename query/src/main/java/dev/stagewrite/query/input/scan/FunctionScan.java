@@ -15,8 +15,7 @@ public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> fi
    *
    * @param addedFilters conditions that the query applies beside those of the input
    */
-  public static Optional<FunctionScan> findScan(
-      FetchedInput input, List<RowFilter> addedFilters) {
+  public static Optional<FunctionScan> findScan(FetchedInput input, List<RowFilter> addedFilters) {
     List<RowFilter> filters = new ArrayList<>(addedFilters);
     for (RangeFilter filter : input.listFilters()) {
       filters.add(

@@ -189,9 +189,9 @@ public final class ScanFile {
   }
 
   /**
-   * Returns whether the scan is expected to beat DuckDB's reader on a large file. A quarter of
-   * its columns must be ENUMs, or it must apply a filter. Its Snappy library is the slower one, which of all filters only IN makes up for, because
-   * DuckDB's reader applies those to no single row.
+   * Returns whether the scan is expected to beat DuckDB's reader on a large file. A quarter of its
+   * columns must be ENUMs, or it must apply a filter. Its Snappy library is the slower one, which
+   * of all filters only IN makes up for, because DuckDB's reader applies those to no single row.
    */
   public boolean isFasterThanDuckDb(List<RowFilter> filters) {
     if (4 * enumColumns.names().size() >= columns.size()) {
