@@ -24,6 +24,9 @@ Reference batch, minimum thread CPU ms of five repeats, one run on an overloaded
 The last row is the price: a chunk has one row for each partition, and every value touches another writer's memory. Holding many
 chunks and writing them partition by partition should help; it is not built.
 
+Copying each vector to an array once, and gathering each partition's rows from there, helped a little. Median CPU ms of 12 warm
+batches, side by side on a loaded machine: `carrier_code` 1,344 to 1,197; 16 buckets 1,434 to 1,413; 256 buckets 3,010 to 2,655.
+
 With eight such batches at once in a 1 GB heap, files are finished early, over 8,000 for each batch, and the heap is
 exhausted: a batch holds the statistics of all its files until it is staged, about 4 KB each. Limiting the files
 that wait for upload to 256 did not prevent that. With 384 MB for each batch, one takes 9.9 to 14.3 CPU s and writes 4,723 files.

@@ -33,6 +33,11 @@ final class VectorReader {
   private ByteBuffer data = ByteBuffer.allocate(0);
   private int[] integers = new int[0];
   private byte[] bytes = new byte[0];
+
+  /** A copy of the vector for reads of scattered entries, which an array serves faster. */
+  private long[] vectorWords = new long[0];
+
+  private boolean hasVectorWords;
   private boolean hasOnlyInlineStrings;
 
   /** A null {@code source} has only NULL values. */
@@ -73,6 +78,7 @@ final class VectorReader {
       loadEnumLabels(vector, enumLabels);
     }
     data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * count);
+    hasVectorWords = false;
     return data.capacity() + (isString ? sumExternalStringBytes(count, validity) : 0);
   }
 
@@ -124,26 +130,14 @@ final class VectorReader {
         }
       }
     } else {
-      target.setCount(readNumbers(entries, target.reserveWords(entries.count()), start));
+      target.setCount(readWords(entries, target.reserveWords(entries.count()), start));
       convertNumbers(target.getWords(), start, target.getCount());
     }
   }
 
   private void readStrings(Entries entries, ValueBuffer target) {
     int start = target.getCount();
-    long[] words = target.reserveWords(entries.count());
-    int end = start;
-    if (entries.isDense()) {
-      data.asLongBuffer().get(2 * entries.indexes()[0], words, 2 * start, 2 * entries.count());
-      end += entries.count();
-    } else {
-      for (int index : entries.indexes()) {
-        if (index >= 0) {
-          words[2 * end] = data.getLong(16 * index);
-          words[2 * end++ + 1] = data.getLong(16 * index + 8);
-        }
-      }
-    }
+    int end = readWords(entries, target.reserveWords(entries.count()), start);
     target.setCount(end);
     if (!hasOnlyInlineStrings) {
       target.copyExternalStrings(start);
@@ -157,36 +151,70 @@ final class VectorReader {
     }
   }
 
-  private int readNumbers(Entries entries, long[] words, int start) {
-    int count = entries.count();
-    if (entries.isDense() && widthBytes == 8) {
-      data.asLongBuffer().get(entries.indexes()[0], words, start, count);
-      return start + count;
+  /**
+   * Copies numbers or strings to the values from {@code start}, and returns the index after the
+   * last.
+   */
+  private int readWords(Entries entries, long[] words, int start) {
+    if (entries.isDense()) {
+      copyRange(entries.indexes()[0], entries.count(), words, start);
+      return start + entries.count();
     }
-    if (entries.isDense() && widthBytes == 4 && !isUnsigned) {
+    if (!hasVectorWords) {
+      hasVectorWords = true;
+      int wordCount = data.capacity() / Math.min(widthBytes, Long.BYTES);
+      vectorWords = vectorWords.length < wordCount ? new long[wordCount] : vectorWords;
+      copyRange(0, data.capacity() / widthBytes, vectorWords, 0);
+    }
+    return isString
+        ? gatherPairs(vectorWords, entries.indexes(), words, start)
+        : gatherWords(vectorWords, entries.indexes(), words, start);
+  }
+
+  private static int gatherWords(long[] source, int[] indexes, long[] target, int start) {
+    int end = start;
+    for (int index : indexes) {
+      if (index >= 0) {
+        target[end++] = source[index];
+      }
+    }
+    return end;
+  }
+
+  private static int gatherPairs(long[] source, int[] indexes, long[] target, int start) {
+    int end = start;
+    for (int index : indexes) {
+      if (index >= 0) {
+        target[2 * end] = source[2 * index];
+        target[2 * end++ + 1] = source[2 * index + 1];
+      }
+    }
+    return end;
+  }
+
+  private void copyRange(int firstIndex, int count, long[] words, int start) {
+    if (widthBytes >= Long.BYTES) {
+      int wordsPerValue = widthBytes / Long.BYTES;
+      data.asLongBuffer()
+          .get(wordsPerValue * firstIndex, words, wordsPerValue * start, wordsPerValue * count);
+    } else if (widthBytes == 4 && !isUnsigned) {
       integers = integers.length < count ? new int[count] : integers;
-      data.asIntBuffer().get(entries.indexes()[0], integers, 0, count);
+      data.asIntBuffer().get(firstIndex, integers, 0, count);
       for (int index = 0; index < count; index++) {
         words[start + index] = integers[index];
       }
-      return start + count;
-    }
-    if (entries.isDense() && widthBytes == 1) {
+    } else if (widthBytes == 1) {
       bytes = bytes.length < count ? new byte[count] : bytes;
-      data.get(entries.indexes()[0], bytes, 0, count);
+      data.get(firstIndex, bytes, 0, count);
       int mask = isUnsigned ? 0xff : -1;
       for (int index = 0; index < count; index++) {
         words[start + index] = bytes[index] & mask;
       }
-      return start + count;
-    }
-    int end = start;
-    for (int index : entries.indexes()) {
-      if (index >= 0) {
-        words[end++] = readNumber(index);
+    } else {
+      for (int index = 0; index < count; index++) {
+        words[start + index] = readNumber(firstIndex + index);
       }
     }
-    return end;
   }
 
   private long readNumber(int index) {
