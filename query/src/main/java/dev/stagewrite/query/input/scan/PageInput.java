@@ -2,6 +2,9 @@ package dev.stagewrite.query.input.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.input.scan.PageDecompressor.Content;
+import dev.stagewrite.query.input.scan.PageDecompressor.HeapContent;
+import dev.stagewrite.query.input.scan.PageDecompressor.NativeContent;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,8 +16,8 @@ import org.apache.parquet.format.CompressionCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The uncompressed bytes of one page after another. They are copied to the heap piece by piece, so
- * that decoders work on an array with bounds checks, and a large page needs no large array.
+ * The uncompressed bytes of one page after another. Decoders work on an array with bounds checks,
+ * so a page in native memory is copied to the heap piece by piece.
  */
 final class PageInput implements AutoCloseable {
   /** Lets decoders load whole words at the end of the content. */
@@ -26,12 +29,17 @@ final class PageInput implements AutoCloseable {
 
   private final FileChannel channel;
   private final PageDecompressor decompressor;
-  private byte[] bytes = new byte[PADDING_BYTES];
+  private byte[] copiedBytes = new byte[PADDING_BYTES];
+
+  /** Either {@link #copiedBytes} or the array of a page that is on the heap. */
+  private byte[] bytes = copiedBytes;
+
+  private @Nullable Content content;
   private int position;
   private int limit;
 
   /** The bytes of the page that follow {@link #limit}, if there are any. */
-  private @Nullable NativeBuffer pending;
+  private @Nullable ByteBuffer pending;
 
   PageInput(FileChannel channel, PageDecompressor decompressor) {
     this.channel = channel;
@@ -48,7 +56,14 @@ final class PageInput implements AutoCloseable {
     close();
     position = 0;
     limit = 0;
-    pending = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
+    content = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
+    if (content instanceof HeapContent heapContent) {
+      bytes = heapContent.array();
+      position = heapContent.start();
+      limit = position + sizeBytes;
+    } else if (content instanceof NativeContent nativeContent) {
+      pending = nativeContent.buffer().bytes();
+    }
   }
 
   /**
@@ -56,6 +71,7 @@ final class PageInput implements AutoCloseable {
    */
   void openCopy(PageInput source, int length) throws IOException {
     int offset = source.consumeBytes(length);
+    close();
     reserveCapacity(length);
     System.arraycopy(source.bytes, offset, bytes, 0, length);
     position = 0;
@@ -64,7 +80,8 @@ final class PageInput implements AutoCloseable {
 
   private void reserveCapacity(int sizeBytes) {
     if (sizeBytes + PADDING_BYTES > bytes.length) {
-      bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 4 + PADDING_BYTES);
+      copiedBytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 4 + PADDING_BYTES);
+      bytes = copiedBytes;
     }
   }
 
@@ -87,7 +104,7 @@ final class PageInput implements AutoCloseable {
   }
 
   int countRemainingBytes() {
-    return limit - position + (pending == null ? 0 : pending.bytes().remaining());
+    return limit - position + (pending == null ? 0 : pending.remaining());
   }
 
   /** Loads at least {@code length} bytes from the position. */
@@ -106,7 +123,7 @@ final class PageInput implements AutoCloseable {
 
   private void loadBytes(long length) throws IOException {
     checkRemainingBytes(length);
-    ByteBuffer source = requireNonNull(pending).bytes();
+    ByteBuffer source = requireNonNull(pending);
     int count =
         Math.min(
             source.remaining(), Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
@@ -123,10 +140,10 @@ final class PageInput implements AutoCloseable {
     int length = Long.BYTES * count;
     ByteBuffer source;
     if (pending != null && length <= countRemainingBytes()) {
-      pending.bytes().position(pending.bytes().position() - (limit - position));
+      pending.position(pending.position() - (limit - position));
       limit = position;
-      source = pending.bytes().slice();
-      pending.bytes().position(pending.bytes().position() + length);
+      source = pending.slice();
+      pending.position(pending.position() + length);
     } else {
       int offset = consumeBytes(length);
       source = ByteBuffer.wrap(bytes, offset, length);
@@ -170,8 +187,10 @@ final class PageInput implements AutoCloseable {
 
   @Override
   public void close() {
-    if (pending != null) {
-      decompressor.releaseBuffer(pending);
+    if (content != null) {
+      decompressor.releaseContent(content);
+      content = null;
+      bytes = copiedBytes;
       pending = null;
     }
   }
