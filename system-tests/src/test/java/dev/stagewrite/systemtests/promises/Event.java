@@ -53,7 +53,8 @@ sealed interface Event {
   /**
    * A request and its response.
    *
-   * @param version the explicit base version of COMMIT, or the version of TAG or ROLLBACK
+   * @param version the explicit base version of COMMIT or of Spark's RUN, or the version of TAG or
+   *     ROLLBACK
    * @param result present if the response said that the job is committed
    * @param report the response of a maintenance operation
    */

@@ -32,11 +32,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
  * writers share one table, and a third has its own. A fourth, which is optional, runs jobs of the
- * large dataset.
+ * large dataset. With {@code -Dstagewrite.spark-class-path}, the Spark connector races the third.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
  * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
@@ -55,6 +56,8 @@ public final class LoadDriver implements AutoCloseable {
       Executors.newCachedThreadPool(Parallelism.createThreadFactory("load-driver"));
   private final Random seeds;
   private final AtomicInteger jobCount = new AtomicInteger();
+  private @Nullable SparkProcess sparkProcess;
+  private @Nullable SparkClient sparkClient;
   private volatile boolean isStopping;
 
   /** Uploads the input, creates the tables and starts the load. */
@@ -92,6 +95,18 @@ public final class LoadDriver implements AutoCloseable {
     }
     environment.parallelism().forEach(tables, TableClients::createTable);
     startClients(access.endpoints());
+    String sparkClassPath = System.getProperty("stagewrite.spark-class-path");
+    if (sparkClassPath != null) {
+      sparkProcess =
+          new SparkProcess(
+              sparkClassPath, variables, historyFile.resolveSibling("spark.log"), seed);
+      sparkClient = new SparkClient(sparkProcess, tables.get(1), history);
+      startLoop(
+          50,
+          random ->
+              sparkClient.completeJob(
+                  specifyJob("spark-", random, SparkClient.QUERIES, Dataset.SMALL)));
+    }
   }
 
   /** Runs the load for a fixed time and checks its history. */
@@ -129,6 +144,9 @@ public final class LoadDriver implements AutoCloseable {
     isStopping = true;
     CompletableFuture.allOf(loops.toArray(CompletableFuture[]::new))
         .get(FINISH_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    if (sparkClient != null) {
+      sparkClient.repeatJobs();
+    }
     tables.parallelStream().forEach(TableClients::auditTable);
   }
 
@@ -138,12 +156,7 @@ public final class LoadDriver implements AutoCloseable {
           50,
           random ->
               table.completeJob(
-                  new JobSpecification(
-                      "job-" + jobCount.incrementAndGet(),
-                      MODES.get(random.nextInt(MODES.size())),
-                      random.nextInt(1, 1000),
-                      Query.values()[random.nextInt(Query.values().length)],
-                      table.getDataset()),
+                  specifyJob("job-", random, List.of(Query.values()), table.getDataset()),
                   random.nextBoolean()));
     }
     for (TableClients table : tables) {
@@ -159,6 +172,16 @@ public final class LoadDriver implements AutoCloseable {
     startLoop(1000, random -> chooseTable(random).expireVersions());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
+  }
+
+  private JobSpecification specifyJob(
+      String idPrefix, Random random, List<Query> queries, Dataset dataset) {
+    return new JobSpecification(
+        idPrefix + jobCount.incrementAndGet(),
+        MODES.get(random.nextInt(MODES.size())),
+        random.nextInt(1, 1000),
+        queries.get(random.nextInt(queries.size())),
+        dataset);
   }
 
   private TableClients chooseTable(Random random) {
@@ -182,6 +205,9 @@ public final class LoadDriver implements AutoCloseable {
   public void close() throws IOException {
     isStopping = true;
     executor.shutdownNow();
+    if (sparkProcess != null) {
+      sparkProcess.close();
+    }
     history.close();
   }
 }

@@ -42,7 +42,7 @@ final class StoredInput {
                     root.resolve("common").resolve(index + ".parquet"), files.get(index + 1)));
   }
 
-  private static List<Payload> encodeFiles(Dataset dataset) throws IOException, SQLException {
+  static List<Payload> encodeFiles(Dataset dataset) throws IOException, SQLException {
     List<Payload> files = new ArrayList<>();
     Path path = Files.createTempFile("promises-input", ".parquet");
     try (DuckDBConnection connection =

@@ -42,8 +42,9 @@ final class TableClients {
   /** The staleness that a test may inject into listings. */
   static final int LISTING_STALENESS_MILLIS = 200;
 
+  static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
   private static final InjectedFaults FAULTS = new InjectedFaults(0.25, 2, 0.1, 300);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private final Table table;
   private final StoredInput input;
@@ -65,6 +66,10 @@ final class TableClients {
     this.coordinator = coordinator;
     this.history = history;
     this.reader = reader;
+  }
+
+  Table getTable() {
+    return table;
   }
 
   RecordingReader getReader() {
@@ -292,7 +297,7 @@ final class TableClients {
         });
   }
 
-  private Event.Call abortJob(String jobId) {
+  Event.Call abortJob(String jobId) {
     return history.recordCall(
         table,
         Event.Operation.ABORT,
