@@ -127,6 +127,12 @@ final class ShuffleRecomputationTest {
   }
 
   @Test
+  void acceptsCompleteRerunWhoseOutputsStayedTheSame() {
+    Dataset<Row> shuffled = rows.withColumn("key", createChangingKey()).repartition(4, col("id"));
+    assertPublished(addOutputLoss(shuffled, 1).select("id").repartition(3, col("id")));
+  }
+
+  @Test
   void acceptsTwoStageAttemptsIfTheLastShuffleHasChecksums() {
     assertPublished(
         addFault(

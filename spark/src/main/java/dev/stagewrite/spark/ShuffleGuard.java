@@ -7,8 +7,10 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.spark.ShuffleGraph.Readers;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.ShuffleStatus;
@@ -41,7 +43,13 @@ final class ShuffleGuard {
    * @param lostTaskId the last task whose output was lost, or {@code taskId} if none was
    * @param hasChanged whether two of its computations had different checksums
    */
-  private record MapOutput(long taskId, long lostTaskId, boolean wasLost, boolean hasChanged) {}
+  private record MapOutput(long taskId, long lostTaskId, boolean wasLost, boolean hasChanged) {
+    /** Returns whether no task in the range can have written this output. */
+    boolean isConstantIn(LongSummaryStatistics taskIds) {
+      return lostTaskId < taskIds.getMin()
+          && (taskId < taskIds.getMin() || taskId > taskIds.getMax());
+    }
+  }
 
   private ShuffleGuard() {}
 
@@ -96,31 +104,35 @@ final class ShuffleGuard {
         || SparkEnv.get().conf().getBoolean("spark.shuffle.useOldFetchProtocol", false)) {
       return false;
     }
-    LongSummaryStatistics readerIds =
-        LongStream.concat(
-                readers.shuffles().stream().flatMapToLong(ShuffleGuard::listReaderTaskIds),
-                readers.hasWritingStage()
-                    ? LongStream.of(firstWriteTaskId, Long.MAX_VALUE)
-                    : LongStream.empty())
-            .summaryStatistics();
-    return unverifiedOutputs.stream()
-        .allMatch(
-            output ->
-                output.lostTaskId() < readerIds.getMin()
-                    && (output.taskId() < readerIds.getMin()
-                        || output.taskId() > readerIds.getMax()));
+    return Stream.<Function<ShuffleDependency<?, ?, ?>, LongStream>>of(
+            ShuffleGuard::listLatestTaskIds, ShuffleGuard::listEquivalentTaskIds)
+        .map(
+            listTaskIds ->
+                LongStream.concat(
+                        readers.shuffles().stream().flatMapToLong(listTaskIds),
+                        readers.hasWritingStage()
+                            ? toOpenRange(firstWriteTaskId)
+                            : LongStream.empty())
+                    .summaryStatistics())
+        .anyMatch(
+            range -> unverifiedOutputs.stream().allMatch(output -> output.isConstantIn(range)));
   }
 
-  /**
-   * Returns task ids between whose extremes the input of {@code shuffle} must not have changed. An
-   * output that was recomputed with the same checksum counts as the earlier task's. Without that
-   * evidence the range has no end, since a task may fetch its input long after its launch.
-   */
-  private static LongStream listReaderTaskIds(ShuffleDependency<?, ?, ?> shuffle) {
+  private static LongStream listLatestTaskIds(ShuffleDependency<?, ?, ?> shuffle) {
+    return listOutputs(shuffle).stream().flatMapToLong(output -> toOpenRange(output.taskId()));
+  }
+
+  /** An output that was recomputed with the same checksum also counts as the earlier task's. */
+  private static LongStream listEquivalentTaskIds(ShuffleDependency<?, ?, ?> shuffle) {
     List<MapOutput> outputs = listOutputs(shuffle);
     return hasChecksums(shuffle) && outputs.stream().noneMatch(MapOutput::hasChanged)
         ? outputs.stream().mapToLong(MapOutput::lostTaskId)
-        : outputs.stream().flatMapToLong(output -> LongStream.of(output.taskId(), Long.MAX_VALUE));
+        : listLatestTaskIds(shuffle);
+  }
+
+  /** A task may fetch its input at any time after its launch. */
+  private static LongStream toOpenRange(long taskId) {
+    return LongStream.of(taskId, Long.MAX_VALUE);
   }
 
   private static boolean hasChecksums(ShuffleDependency<?, ?, ?> shuffle) {
