@@ -144,9 +144,25 @@ parent fix:
 
 The tests of 4 and 6 fail without their fixes. For 5, the repository tests only the choice of directory.
 
+## A Spark writer
+
+With `-Dstagewrite.spark-class-path`, the connector writes in all three modes to a table that a cluster writer, rollbacks, expiry and `gc`
+also use. It runs in a child process, because its jar cannot share a class path with `core`. The driver kills it during every 15th write
+and repeats the job id. An overwrite names its base version, so that P4 can be checked, and is aborted after three conflicts.
+
+```sh
+./mvnw -DskipTests -pl system-tests,spark-tests -am package dependency:copy-dependencies
+java -cp 'system-tests/target/test-classes:system-tests/target/dependency/*' \
+  '-Dstagewrite.spark-class-path=spark-tests/target/test-classes:spark-tests/target/dependency/*' \
+  dev.stagewrite.systemtests.promises.LoadDriver history.jsonl 300 1
+```
+
+`PromisesTest` takes the same property, with absolute paths. On one machine, two rounds of seed 2 had 14 faults and 195 jobs, 42 of them
+Spark's, and no violation. That run killed every 40th write.
+
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
 - A single-node store does not reset an empty vote file, because its election would start below its log's term. Its disk would have to
   fill between the opening of its database and its election.
-- The load has no Spark job.
+- The Spark writer runs in local mode, so it loses no executor.

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * sometimes kills during a write. Thread-safe; one write runs at a time.
  */
 final class SparkProcess implements AutoCloseable {
-  private static final int WRITES_PER_PROCESS = 40;
+  private static final int WRITES_PER_PROCESS = 15;
   private final Path directory;
   private final ProcessBuilder builder;
   private final Random random;
