@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
 import java.io.IOException;
 import org.apache.parquet.format.Type;
 
@@ -56,10 +58,10 @@ final class PlainDecoder implements ValueDecoder {
 
   /** Returns the index of the first string that is not completely in the input's buffer. */
   private int readLoadedStrings(long[] words, int start, int count) {
+    int index = readEqualLengthStrings(words, start, count);
     byte[] bytes = input.getBytes();
     int offset = input.getPosition();
     int lastOffset = input.getLimit() - 4;
-    int index = start;
     for (; index < count; index++) {
       int length = (int) PageInput.getLong(bytes, offset);
       if (length < 0 || length > lastOffset - offset) {
@@ -67,6 +69,32 @@ final class PlainDecoder implements ValueDecoder {
       }
       Values.setString(words, index, bytes, offset + 4, length);
       offset += 4 + length;
+    }
+    input.setPosition(offset);
+    return index;
+  }
+
+  /**
+   * Reads inline strings while they have the length of the first, as codes do, and returns the next
+   * index. Such a string is stored as in {@link Values}, except for the padding.
+   */
+  private int readEqualLengthStrings(long[] words, int start, int count) {
+    byte[] bytes = input.getBytes();
+    int offset = input.getPosition();
+    int length = (int) PageInput.getLong(bytes, offset);
+    if (length < 4 || length > MAXIMUM_INLINE_BYTES) {
+      return start;
+    }
+    long suffixMask = length == 4 ? 0 : -1L >>> (8 * (MAXIMUM_INLINE_BYTES - length));
+    int end = start + Math.min(count - start, (input.getLimit() - offset) / (4 + length));
+    int index = start;
+    for (; index < end; index++, offset += 4 + length) {
+      long lengthAndPrefix = PageInput.getLong(bytes, offset);
+      if ((int) lengthAndPrefix != length) {
+        break;
+      }
+      words[2 * index] = lengthAndPrefix;
+      words[2 * index + 1] = PageInput.getLong(bytes, offset + 8) & suffixMask;
     }
     input.setPosition(offset);
     return index;
