@@ -8,6 +8,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -46,8 +47,13 @@ public final class FetchedInput implements AutoCloseable {
     }
   }
 
-  /** A local file that holds all rows of an input. */
-  public record LocalFile(Path path, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {}
+  /**
+   * A local file that holds all rows of an input.
+   *
+   * @param mapping a prefix of the file, possibly empty, that is valid until the input is closed
+   */
+  public record LocalFile(
+      Path path, ByteBuffer mapping, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {}
 
   FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
     this.fetcher = fetcher;
@@ -75,7 +81,11 @@ public final class FetchedInput implements AutoCloseable {
     }
     Map.Entry<List<SchemaElement>, Scan> scan = scans.entrySet().iterator().next();
     return Optional.of(
-        new LocalFile(files.get(0).getPath(), scan.getKey(), scan.getValue().rowGroups()));
+        new LocalFile(
+            files.get(0).getPath(),
+            files.get(0).getMapping(),
+            scan.getKey(),
+            scan.getValue().rowGroups()));
   }
 
   /**

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A local file for fetched input. It lies in memory while the process's budget allows, and on disk
@@ -57,7 +56,7 @@ final class ScratchFile implements AutoCloseable {
   private final boolean isInMemory;
   private long sizeBytes;
   private long closeNanos;
-  private @Nullable ByteBuffer mapping;
+  private ByteBuffer mapping = ByteBuffer.allocate(0);
 
   private ScratchFile(Path root, boolean isInMemory) throws IOException {
     this.isInMemory = isInMemory;
@@ -120,6 +119,11 @@ final class ScratchFile implements AutoCloseable {
     return path;
   }
 
+  /** Returns the mapped prefix of the file, which is empty unless the file was reused. */
+  ByteBuffer getMapping() {
+    return mapping.asReadOnlyBuffer();
+  }
+
   FileChannel openChannel() throws IOException {
     return FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
@@ -130,22 +134,20 @@ final class ScratchFile implements AutoCloseable {
    * a full file system as an error where a mapping would fault.
    */
   RangeSink createSink(FileChannel channel) throws IOException {
-    if (mapping == null && channel.size() > SMALL_FILE_BYTES) {
+    if (mapping.capacity() == 0 && channel.size() > SMALL_FILE_BYTES) {
       mapping =
           channel.map(
               FileChannel.MapMode.READ_WRITE, 0, Math.min(channel.size(), Integer.MAX_VALUE));
     }
     ByteBuffer oldContent = mapping;
     RangeSink channelSink = RangeSink.of(channel);
-    return oldContent == null
-        ? channelSink
-        : (position, data) -> {
-          if (position + data.remaining() <= oldContent.capacity()) {
-            oldContent.slice((int) position, data.remaining()).put(data);
-          } else {
-            channelSink.write(position, data);
-          }
-        };
+    return (position, data) -> {
+      if (position + data.remaining() <= oldContent.capacity()) {
+        oldContent.slice((int) position, data.remaining()).put(data);
+      } else {
+        channelSink.write(position, data);
+      }
+    };
   }
 
   /** Deletes the file, instead of keeping it for reuse. */
@@ -155,7 +157,7 @@ final class ScratchFile implements AutoCloseable {
     }
     try (space) {
       // A mapping lasts until it is garbage collected, and would keep the pages of a deleted file.
-      if (mapping != null && Files.exists(path)) {
+      if (mapping.capacity() > 0 && Files.exists(path)) {
         Files.write(path, new byte[0]);
       }
       Files.deleteIfExists(path);

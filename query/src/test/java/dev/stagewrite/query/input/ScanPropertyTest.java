@@ -141,6 +141,21 @@ class ScanPropertyTest extends InputTestBase {
     compareReaders("large.parquet", new Random(1), 1);
   }
 
+  @Test
+  void returnsStringsOfEqualLengthFromAReusedScratchFile() throws IOException {
+    // A scratch file of more than 1 MiB is mapped from its second use.
+    for (String codec : List.of("zstd", "snappy", "uncompressed")) {
+      fixture.writeParquet(
+          "codes.parquet",
+          "SELECT md5(v::VARCHAR)[:v // 3001 % 15] AS code, sha256(v::VARCHAR) AS digest FROM range(45000) r(v)",
+          "COMPRESSION " + codec,
+          "PARQUET_VERSION v1",
+          "DICTIONARY_SIZE_LIMIT 0");
+      assertThat(Files.size(fixture.root.resolve("codes.parquet"))).isGreaterThan(1 << 20);
+      compareReaders("codes.parquet", new Random(1), 1);
+    }
+  }
+
   private void compareReaders(String name, Random random, int seed) {
     List<Column> columns = fixture.openInput(name).pinInput(List.of()).columns();
     List<InputFilter> filters = new ArrayList<>();

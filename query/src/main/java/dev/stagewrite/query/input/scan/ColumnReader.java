@@ -56,9 +56,9 @@ final class ColumnReader implements AutoCloseable {
     column = file.getColumns().get(columnIndex);
     pages = file.getPages(columnIndex);
     filter = new ColumnFilter(column, filters);
-    input = new PageInput(channel, decompressor);
-    levelInput = new PageInput(channel, decompressor);
-    dictionaryInput = new PageInput(channel, decompressor);
+    input = new PageInput(channel, file.getMapping(), decompressor);
+    levelInput = new PageInput(channel, file.getMapping(), decompressor);
+    dictionaryInput = new PageInput(channel, file.getMapping(), decompressor);
     blockValues = new Values(column.getVectorBytes());
     dictionary = new Values(column.getVectorBytes());
     enumColumns = file.getEnumColumns();

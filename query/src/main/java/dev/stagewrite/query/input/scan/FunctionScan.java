@@ -29,8 +29,7 @@ public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> fi
     if (local == null) {
       return Optional.empty();
     }
-    return ScanFile.indexPages(local.path(), local.schema(), local.rowGroups())
-        .map(file -> new FunctionScan(input, file, filters));
+    return ScanFile.indexPages(local).map(file -> new FunctionScan(input, file, filters));
   }
 
   /**

@@ -40,12 +40,23 @@ final class PageDecompressor implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record HeapContent(byte[] array, int start) implements Content {}
 
-  /** Decompresses the {@code storedBytes} at {@code offset} to exactly {@code sizeBytes}. */
+  /**
+   * Decompresses the {@code storedBytes} at {@code offset} to exactly {@code sizeBytes}. They are
+   * read from {@code channel} unless {@code mapping}, a prefix of the same file, holds them.
+   */
   Content decompressRange(
-      FileChannel channel, long offset, int storedBytes, int sizeBytes, CompressionCodec codec)
+      FileChannel channel,
+      ByteBuffer mapping,
+      long offset,
+      int storedBytes,
+      int sizeBytes,
+      CompressionCodec codec)
       throws IOException {
     if (storedBytes < 0 || sizeBytes < 0) {
       throw new IOException("a page of " + storedBytes + " bytes states a size of " + sizeBytes);
+    }
+    if (offset + storedBytes <= mapping.capacity()) {
+      return decompressPage(codec, mapping.slice((int) offset, storedBytes), sizeBytes);
     }
     NativeBuffer input = acquireBuffer(storedBytes);
     try {
@@ -54,14 +65,18 @@ final class PageDecompressor implements AutoCloseable {
           throw new EOFException("a page extends past the file");
         }
       }
-      ByteBuffer source = input.bytes().flip();
-      Content content = codec == CompressionCodec.ZSTD ? decodeFrame(source, sizeBytes) : null;
-      return content != null
-          ? content
-          : new NativeContent(decompressToBuffer(codec, source, sizeBytes));
+      return decompressPage(codec, input.bytes().flip(), sizeBytes);
     } finally {
       releaseBuffer(input);
     }
+  }
+
+  private Content decompressPage(CompressionCodec codec, ByteBuffer source, int sizeBytes)
+      throws IOException {
+    Content content = codec == CompressionCodec.ZSTD ? decodeFrame(source, sizeBytes) : null;
+    return content != null
+        ? content
+        : new NativeContent(decompressToBuffer(codec, source, sizeBytes));
   }
 
   /**

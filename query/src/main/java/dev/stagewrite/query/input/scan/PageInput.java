@@ -28,6 +28,7 @@ final class PageInput implements AutoCloseable {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final FileChannel channel;
+  private final ByteBuffer mapping;
   private final PageDecompressor decompressor;
   private byte[] copiedBytes = new byte[PADDING_BYTES];
 
@@ -41,8 +42,9 @@ final class PageInput implements AutoCloseable {
   /** The bytes of the page that follow {@link #limit}, if there are any. */
   private @Nullable ByteBuffer pending;
 
-  PageInput(FileChannel channel, PageDecompressor decompressor) {
+  PageInput(FileChannel channel, ByteBuffer mapping, PageDecompressor decompressor) {
     this.channel = channel;
+    this.mapping = mapping;
     this.decompressor = decompressor;
   }
 
@@ -56,7 +58,7 @@ final class PageInput implements AutoCloseable {
     close();
     position = 0;
     limit = 0;
-    content = decompressor.decompressRange(channel, offset, storedBytes, sizeBytes, codec);
+    content = decompressor.decompressRange(channel, mapping, offset, storedBytes, sizeBytes, codec);
     if (content instanceof HeapContent heapContent) {
       bytes = heapContent.array();
       position = heapContent.start();

@@ -1,9 +1,11 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.PageHeaderReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ public final class ScanFile {
   private static final int MAXIMUM_PAGE_COUNT = 200_000;
 
   private final Path path;
+  private final ByteBuffer mapping;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private BitSet skippedRows = new BitSet();
@@ -42,18 +45,20 @@ public final class ScanFile {
   private long rowCount;
   private int pageCount;
 
-  private ScanFile(Path path) {
+  private ScanFile(Path path, ByteBuffer mapping) {
     this.path = path;
+    this.mapping = mapping;
   }
 
   /**
    * Reads the page headers. The result is empty if one is malformed, if a type, codec or encoding
    * is unsupported, or if the pages need too much heap. DuckDB's reader must then read the file.
    */
-  public static Optional<ScanFile> indexPages(
-      Path path, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {
-    ScanFile file = new ScanFile(path);
-    try (FileChannel channel = FileChannel.open(path)) {
+  public static Optional<ScanFile> indexPages(FetchedInput.LocalFile local) {
+    ScanFile file = new ScanFile(local.path(), local.mapping());
+    List<SchemaElement> schema = local.schema();
+    List<CopiedRowGroup> rowGroups = local.rowGroups();
+    try (FileChannel channel = FileChannel.open(local.path())) {
       for (SchemaElement element : schema.subList(1, schema.size())) {
         file.columns.add(
             ScanColumn.of(element).orElseThrow(() -> new IOException("unsupported " + element)));
@@ -214,6 +219,10 @@ public final class ScanFile {
 
   Path getPath() {
     return path;
+  }
+
+  ByteBuffer getMapping() {
+    return mapping;
   }
 
   List<ScanColumn> getColumns() {
