@@ -51,7 +51,9 @@ final class StandaloneCluster implements AutoCloseable {
         TestSessions.configureSession(url, directory)
             .config("spark.executor.memory", "512m")
             .config("spark.executor.extraClassPath", System.getProperty("java.class.path"))
-            .config("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC")
+            .config(
+                "spark.executor.extraJavaOptions",
+                "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC \"-Djava.io.tmpdir=" + directory + "\"")
             .config("spark.shuffle.io.maxRetries", 0)
             .config("spark.locality.wait", 0)
             .config("spark.speculation", true)
