@@ -103,6 +103,7 @@ public final class InputResolver {
       files.addAll(object.map(List::of).orElseGet(() -> listFiles(name, location)));
     }
     checkDistinct(name, files);
+    files.forEach(file -> refuseTruncatedFile(name, file));
     files.removeIf(file -> file.sizeBytes() == 0);
     if (files.isEmpty()) {
       throw StagewriteException.ofInvalidInput(
@@ -169,6 +170,15 @@ public final class InputResolver {
         return newest;
       }
       newest = file.get();
+    }
+  }
+
+  /** Directory markers and Hive's empty buckets also have no bytes, but not this extension. */
+  private static void refuseTruncatedFile(String name, ObjectInfo file) {
+    if (file.sizeBytes() == 0 && file.location().getName().endsWith(".parquet")) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows",
+          name, file.location());
     }
   }
 

@@ -53,7 +53,7 @@ class ParquetInputTest extends InputTestBase {
     fixture.writeParquet("in/_temporary/zip=9/6.parquet", "SELECT 6 AS id");
     fixture.writeFile("in/_SUCCESS", new byte[3]);
     fixture.writeFile("in/zip=7/.2.parquet.crc", new byte[3]);
-    fixture.writeFile("in/zip=7/empty.parquet", new byte[0]);
+    fixture.writeFile("in/zip=7/000001_0", new byte[0]);
     InputSource source = fixture.openInput("in");
     PinnedInput input = source.pinInput(List.of());
     assertThat(source.getPartitionColumns()).containsExactly("zip", "_kind");
@@ -65,6 +65,13 @@ class ParquetInputTest extends InputTestBase {
     assertThat(source.pinInput(List.of(createFilter("zip", "EQ", "007"))).files()).hasSize(2);
     assertThat(fixture.readRows(source.pinInput(List.of(createFilter("zip", "IS_NULL")))))
         .containsExactly("3|NULL|");
+  }
+
+  @Test
+  void refusesParquetFileThatWasTruncatedToNothing() throws IOException {
+    fixture.writeParquet("in/1.parquet", "SELECT 1 AS id");
+    fixture.writeFile("in/2.parquet", new byte[0]);
+    assertInvalid(() -> fixture.openInput("in"), "2.parquet", "0 bytes");
   }
 
   @Test
