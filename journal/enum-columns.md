@@ -45,7 +45,8 @@ Map batches never use an ENUM: its hash depends on the batch's labels, so equal 
 | Change | Effect on a reference batch |
 |---|---|
 | ENUM columns, with label indexes kept in the encoder | 0.83 of the CPU time; the same output size |
-| Label indexes map to ids through an array; uncompressed pages are framed without the library, which took 17 ms of about 1,000; one comparison for both bounds | Together 0.97; the first about 0.99 |
+| Label indexes map to ids through an array; one comparison for both bounds | 0.99 |
+| Framing uncompressed pages by hand (`dda61c7`); the library takes 17 ms of about 1,000 | About 0.985. Removed: too little to own a piece of the zstd format |
 | `-XX:InlineSmallCode=500` | Compilation of 7.8 s in place of 10.2 s over 64 batches; one run |
 | The same with `-XX:FreqInlineSize=50` | 6.1 s, but Java's share rose by a point, so workers use 100 |
 | The worker's JVM options for `run` in one process, cold, on 1.6 GB | 24.6 to 27.2 CPU s in place of 29.6 to 30.8; a 288-row job is unchanged |

@@ -3,9 +3,7 @@ package dev.stagewrite.query.output;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Deque;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -15,12 +13,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class PageScratch implements AutoCloseable {
   private static final int MAXIMUM_POOLED_BYTES = 16 << 20;
-  private static final int RAW_BLOCK_BYTES = 128 << 10;
-  private static final int LAST_BLOCK_FLAG = 1;
-
-  /** The magic number, the flag for a 4-byte content size, and a window of one block. */
-  private static final byte[] RAW_FRAME_HEADER = HexFormat.of().parseHex("28b52ffd" + "80" + "38");
-
   private static final Deque<PageScratch> POOL = new ConcurrentLinkedDeque<>();
 
   private final ZstdCompressCtx context = new ZstdCompressCtx();
@@ -32,17 +24,19 @@ final class PageScratch implements AutoCloseable {
 
   /** The zstd parameters of a page; 0 is the level's default. */
   enum Effort {
-    /** No compression. */
-    COPY(0, 0),
+    /** Almost no search for matches, and no entropy coding. */
+    COPY(-10_000, 7, 6),
     /** Entropy coding, and only the long matches that a table of 64 entries finds. */
-    ENTROPY(7, 6),
+    ENTROPY(1, 7, 6),
     /** Level 1. */
-    MATCHES(0, 0);
+    MATCHES(1, 0, 0);
 
+    private final int level;
     private final int minimumMatchBytes;
     private final int hashLog;
 
-    Effort(int minimumMatchBytes, int hashLog) {
+    Effort(int level, int minimumMatchBytes, int hashLog) {
+      this.level = level;
       this.minimumMatchBytes = minimumMatchBytes;
       this.hashLog = hashLog;
     }
@@ -71,35 +65,16 @@ final class PageScratch implements AutoCloseable {
   /** Returns the page as a zstd frame. */
   byte[] compressPage(Effort effort) {
     int size = page.getSize();
-    if (effort == Effort.COPY) {
-      return createRawFrame(page.getBytes(), size);
-    }
     if (input.capacity() < size || output.capacity() == 0) {
       input = ByteBuffer.allocateDirect(Math.max(size + size / 2, 1 << 18));
       output = ByteBuffer.allocateDirect(Math.toIntExact(Zstd.compressBound(input.capacity())));
     }
     input.put(0, page.getBytes(), 0, size);
-    context.setLevel(1).setMinMatch(effort.minimumMatchBytes).setHashLog(effort.hashLog);
+    context.setLevel(effort.level).setMinMatch(effort.minimumMatchBytes).setHashLog(effort.hashLog);
     byte[] frame =
         new byte[context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
     output.get(0, frame);
     return frame;
-  }
-
-  /** Returns a frame of raw blocks (RFC 8878). The library would copy the bytes three times. */
-  private static byte[] createRawFrame(byte[] content, int size) {
-    int blockCount = size / RAW_BLOCK_BYTES + 1;
-    ByteBuffer frame =
-        ByteBuffer.allocate(RAW_FRAME_HEADER.length + Integer.BYTES + 3 * blockCount + size)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .put(RAW_FRAME_HEADER)
-            .putInt(size);
-    for (int offset = 0; offset <= size; offset += RAW_BLOCK_BYTES) {
-      int length = Math.min(RAW_BLOCK_BYTES, size - offset);
-      int header = (length << 3) | (length < RAW_BLOCK_BYTES ? LAST_BLOCK_FLAG : 0);
-      frame.putShort((short) header).put((byte) (header >>> 16)).put(content, offset, length);
-    }
-    return frame.array();
   }
 
   @Override
