@@ -123,7 +123,7 @@ final class IsolatedBatch implements AutoCloseable {
             Files.readAllBytes(directory.resolve("assignment.json")), Assignment.class);
     RunnerCache runners =
         new RunnerCache(
-            Environment.fromVariables(System.getenv()), directory, Long.parseLong(arguments[1]));
+            Environment.fromVariables(System.getenv()), directory, Long.parseLong(arguments[1]), 1);
     try (RunnerCache.Entry entry = runners.acquireEntry(assignment.plan())) {
       entry.loadRunner().runBatch(assignment.batchIndex(), () -> {});
     } catch (RuntimeException | Error e) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.worker;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -27,12 +28,13 @@ final class RunnerCache {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private final Environment environment;
   private final EngineSettings engineSettings;
-  private final SpareEngine spareEngine = new SpareEngine();
+  private final SpareEngines spareEngines;
 
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-  RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes) {
+  RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes, int slotCount) {
+    this.spareEngines = new SpareEngines(slotCount);
     this.environment = environment;
     this.engineSettings =
         EngineSettings.of(scratchDirectory, 1).withMemoryLimitBytes(slotMemoryBytes);
@@ -71,7 +73,11 @@ final class RunnerCache {
 
     synchronized BatchRunner loadRunner() {
       if (runner == null) {
-        runner = new BatchRunner(loadJob(), engineSettings, spareEngine::takeEngine);
+        // Assignments of such a plan carry no input, so all first attempts would read its chunk.
+        if (loadJob().getPlan().chunkHashes().size() == 1) {
+          loadJob().readBatchInput(0, JsonNode.class);
+        }
+        runner = new BatchRunner(loadJob(), engineSettings, spareEngines::takeEngine);
       }
       return runner;
     }
@@ -130,9 +136,9 @@ final class RunnerCache {
     }
     released.forEach(Entry::closeRunner);
     if (isStopping) {
-      spareEngine.close();
+      spareEngines.close();
     } else if (!released.isEmpty()) {
-      spareEngine.replenishSpare();
+      spareEngines.replenishSpares();
     }
   }
 }
