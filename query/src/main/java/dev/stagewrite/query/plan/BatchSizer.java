@@ -28,6 +28,13 @@ final class BatchSizer {
 
   private BatchSizer() {}
 
+  /** Returns whether smaller batches in its last round would shorten a job noticeably. */
+  static boolean needsSmallTail(int batchCount, long batchSizeBytes, int slotCount) {
+    return batchSizeBytes >= 2 * TAIL_BATCH_BYTES
+        && batchCount > slotCount
+        && batchCount <= (long) MAXIMUM_SIMULATED_ROUND_COUNT * slotCount;
+  }
+
   /**
    * Splits {@code files} into batches of {@code batchSizeBytes}, and those of the last round into
    * smaller ones. Slots then finish together although replays and uneven batches have shifted them,
@@ -37,9 +44,7 @@ final class BatchSizer {
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
     int tailStart = evenBatches.size() - slotCount;
-    if (batchSizeBytes < 2 * TAIL_BATCH_BYTES
-        || tailStart <= 0
-        || evenBatches.size() > (long) MAXIMUM_SIMULATED_ROUND_COUNT * slotCount) {
+    if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {
       return evenBatches;
     }
     List<List<InputFile>> batches = new ArrayList<>(evenBatches.subList(0, tailStart));

@@ -1,5 +1,8 @@
 package dev.stagewrite.query.plan;
 
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import java.util.Objects;
 import dev.stagewrite.query.plan.KeyStatistics.RowGroupKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +31,9 @@ final class KeyRangePlanner {
    */
   private static final double BOUNDARY_TOLERANCE = 0.15;
 
+  /** The larger part of a batch that is cut for the tail holds between half of it and this. */
+  private static final double MAXIMUM_PART_FRACTION = 0.8;
+
   /** A range, and the row groups that may hold its keys, in input order. */
   record RangeBatch(KeyRange range, List<RowGroupKeys> rowGroups) {}
 
@@ -39,8 +45,67 @@ final class KeyRangePlanner {
    */
   static Optional<List<RangeBatch>> planRanges(
       String column, List<RowGroupKeys> rowGroups, int batchCount, long maximumBatchBytes) {
+    return createBatches(column, rowGroups, chooseBoundaries(rowGroups, batchCount))
+        .filter(
+            batches ->
+                batches.size() > batchCount / 2
+                    && batches.stream()
+                        .allMatch(batch -> sumSizeBytes(batch.rowGroups()) <= maximumBatchBytes));
+  }
+
+  /**
+   * Cuts each of the last {@code cutCount} batches in two, and orders the parts by decreasing size,
+   * so that the slots finish together. Uneven parts achieve that with few further boundaries
+   * (journal/main-job-pipeline.md). Cuts nothing if the parts would read too much.
+   *
+   * @param cutCount less than the number of {@code batches}
+   */
+  static List<RangeBatch> splitTail(
+      List<RangeBatch> batches, List<RowGroupKeys> rowGroups, int cutCount) {
+    int tailStart = batches.size() - cutCount;
+    LongStream.Builder boundaries = LongStream.builder();
+    batches.stream()
+        .map(batch -> batch.range().lowerBound())
+        .filter(Objects::nonNull)
+        .forEach(boundaries::add);
+    for (int index = 0; index < cutCount; index++) {
+      double fraction = 0.5 + (MAXIMUM_PART_FRACTION - 0.5) * (index + 0.5) / cutCount;
+      findInnerBoundary(batches.get(tailStart + index), fraction).ifPresent(boundaries::add);
+    }
+    List<RangeBatch> result =
+        new ArrayList<>(
+            createBatches(
+                    batches.get(0).range().column(),
+                    rowGroups,
+                    boundaries.build().sorted().toArray())
+                .orElse(batches));
+    result
+        .subList(tailStart, result.size())
+        .sort(Comparator.comparingLong(batch -> -sumSizeBytes(batch.rowGroups())));
+    return result;
+  }
+
+  /** Returns a key inside the range, below which about {@code fraction} of its bytes lie. */
+  private static OptionalLong findInnerBoundary(RangeBatch batch, double fraction) {
+    long lowerBound = Objects.requireNonNull(batch.range().lowerBound());
+    List<RowGroupKeys> groups =
+        sortByMinimum(batch.rowGroups()).stream()
+            .filter(group -> group.minimum() >= lowerBound)
+            .toList();
+    double remainingBytes = fraction * (double) sumSizeBytes(groups);
+    for (RowGroupKeys group : groups) {
+      if (2 * remainingBytes < (double) group.sizeBytes() && group.minimum() > lowerBound) {
+        return OptionalLong.of(group.minimum());
+      }
+      remainingBytes -= (double) group.sizeBytes();
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the ranges between increasing {@code boundaries}; empty if they read too much. */
+  private static Optional<List<RangeBatch>> createBatches(
+      String column, List<RowGroupKeys> rowGroups, long[] boundaries) {
     long totalBytes = sumSizeBytes(rowGroups);
-    long[] boundaries = chooseBoundaries(rowGroups, batchCount);
     List<RangeBatch> batches =
         IntStream.rangeClosed(0, boundaries.length)
             .mapToObj(
@@ -67,11 +132,7 @@ final class KeyRangePlanner {
       }
       batchIndexes.stream().forEach(index -> batches.get(index).rowGroups().add(rowGroup));
     }
-    return batches.size() > batchCount / 2
-            && batches.stream()
-                .allMatch(batch -> sumSizeBytes(batch.rowGroups()) <= maximumBatchBytes)
-        ? Optional.of(batches)
-        : Optional.empty();
+    return Optional.of(batches);
   }
 
   /**
@@ -79,11 +140,7 @@ final class KeyRangePlanner {
    * group.
    */
   private static long[] chooseBoundaries(List<RowGroupKeys> rowGroups, int batchCount) {
-    List<RowGroupKeys> sorted =
-        rowGroups.stream()
-            .filter(group -> group.minimum() <= group.maximum())
-            .sorted(Comparator.comparingLong(RowGroupKeys::minimum))
-            .toList();
+    List<RowGroupKeys> sorted = sortByMinimum(rowGroups);
     double batchBytes = (double) sumSizeBytes(sorted) / batchCount;
     long[] boundaries = new long[batchCount + 1];
     double[] costs = new double[batchCount + 1];
@@ -114,6 +171,14 @@ final class KeyRangePlanner {
         .filter(boundary -> boundary > sorted.get(0).minimum())
         .distinct()
         .toArray();
+  }
+
+  /** Omits the row groups whose keys are all NULL. */
+  private static List<RowGroupKeys> sortByMinimum(List<RowGroupKeys> rowGroups) {
+    return rowGroups.stream()
+        .filter(group -> group.minimum() <= group.maximum())
+        .sorted(Comparator.comparingLong(RowGroupKeys::minimum))
+        .toList();
   }
 
   private static int findRange(long[] boundaries, long key) {

@@ -275,6 +275,7 @@ class KeyLocalTest extends QueryTestBase {
   @Test
   void keyRangesOfRandomRowGroupsCoverEveryKeyOnce() {
     int plannedCount = 0;
+    int cutCount = 0;
     for (long seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);
       List<KeyStatistics.RowGroupKeys> rowGroups =
@@ -293,13 +294,16 @@ class KeyLocalTest extends QueryTestBase {
                         maximum < minimum || random.nextInt(10) == 0);
                   })
               .toList();
-      List<KeyRangePlanner.RangeBatch> batches =
+      List<KeyRangePlanner.RangeBatch> evenBatches =
           KeyRangePlanner.planRanges("k", rowGroups, 2 + random.nextInt(8), Long.MAX_VALUE)
               .orElse(null);
-      if (batches == null) {
+      if (evenBatches == null) {
         continue;
       }
       plannedCount++;
+      int evenCount = evenBatches.size();
+      List<KeyRangePlanner.RangeBatch> batches = KeyRangePlanner.splitTail(evenBatches, rowGroups, random.nextInt(evenCount));
+      cutCount += batches.size() - evenCount;
       for (KeyStatistics.RowGroupKeys rowGroup : rowGroups) {
         if (rowGroup.mayHaveNulls()) {
           assertThat(batches.get(0).rowGroups()).contains(rowGroup);
@@ -321,6 +325,7 @@ class KeyLocalTest extends QueryTestBase {
                             batch -> assertThat(batch.rowGroups()).containsOnlyOnce(rowGroup)));
       }
     }
+    assertThat(cutCount).isGreaterThan(100);
     assertThat(plannedCount).isGreaterThan(250);
   }
 
