@@ -1,11 +1,10 @@
 package dev.stagewrite.cluster.worker;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Queue;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -36,7 +36,8 @@ record WorkerResources(
     return new WorkerResources(
         settings,
         scratchDirectory,
-        new RunnerCache(environment, scratchDirectory, settings.slotMemoryBytes(), settings.slotCount()),
+        new RunnerCache(
+            environment, scratchDirectory, settings.slotMemoryBytes(), settings.slotCount()),
         ThreadPools.createBoundedExecutor("stagewrite-slot", settings.slotCount()),
         new Semaphore(settings.slotCount() * FETCH_MEGABYTES_PER_SLOT, true),
         new Semaphore(getUploadCapacity(settings), true));

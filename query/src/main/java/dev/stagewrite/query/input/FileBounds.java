@@ -2,14 +2,13 @@ package dev.stagewrite.query.input;
 
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,7 @@ final class FileBounds {
   private static final int MAXIMUM_BOUND_BYTES = 64;
   private static final int UNKNOWN = -1;
   private static final int TEXT_SCALE = Short.MIN_VALUE;
+  private static final int FLAG_COUNT = 2;
   private final byte[] content;
 
   FileBounds(ParquetFooter footer) {
@@ -44,17 +44,13 @@ final class FileBounds {
 
   /** Returns the range of the top-level column at {@code fieldIndex}. */
   ValueRange getRange(int fieldIndex) {
-    try (DataInputStream input = new DataInputStream(new ByteArrayInputStream(content))) {
-      ValueRange range = ValueRange.UNKNOWN;
-      for (int index = 0; index <= fieldIndex; index++) {
-        range =
-            new ValueRange(
-                readBound(input), readBound(input), input.readBoolean(), input.readBoolean());
-      }
-      return range;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    ByteBuffer input = ByteBuffer.wrap(content);
+    for (int index = 0; index < fieldIndex; index++) {
+      skipBound(input);
+      skipBound(input);
+      input.position(input.position() + FLAG_COUNT);
     }
+    return new ValueRange(readBound(input), readBound(input), input.get() != 0, input.get() != 0);
   }
 
   private static void writeBound(@Nullable Object bound, DataOutputStream output)
@@ -70,13 +66,19 @@ final class FileBounds {
     output.writeShort(bound instanceof BigDecimal number ? number.scale() : TEXT_SCALE);
   }
 
-  private static @Nullable Object readBound(DataInputStream input) throws IOException {
-    int length = input.readByte();
+  private static void skipBound(ByteBuffer input) {
+    int length = input.get();
+    input.position(input.position() + (length == UNKNOWN ? 0 : length + Short.BYTES));
+  }
+
+  private static @Nullable Object readBound(ByteBuffer input) {
+    int length = input.get();
     if (length == UNKNOWN) {
       return null;
     }
-    byte[] bytes = input.readNBytes(length);
-    int scale = input.readShort();
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    int scale = input.getShort();
     return scale == TEXT_SCALE ? bytes : new BigDecimal(new BigInteger(bytes), scale);
   }
 }

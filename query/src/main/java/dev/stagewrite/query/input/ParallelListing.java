@@ -9,6 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * come from the keys seen so far, and affect only the speed. See journal/planning-time.md.
  */
 final class ParallelListing {
-  /** No range is split while this many are being listed. */
-  private static final int MAXIMUM_OPEN_RANGE_COUNT = 16;
-
   private final Environment environment;
   private final Location prefix;
+  private final Queue<CompletableFuture<Void>> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger openRangeCount = new AtomicInteger();
+  private volatile boolean isCancelled;
 
   private ParallelListing(Environment environment, Location prefix) {
     this.environment = environment;
@@ -49,25 +54,38 @@ final class ParallelListing {
     return objects;
   }
 
+  /** Each range has its own task, so that a slow page delays no other range. */
   private List<Range> listRanges() {
-    List<Range> ranges = List.of(new Range(null, null));
-    List<Range> openRanges = ranges;
-    while (!openRanges.isEmpty()) {
-      environment.parallelism().forEach(openRanges, Range::readPage);
-      long openCount = openRanges.stream().filter(range -> range.isOpen).count();
-      List<Range> nextRanges = new ArrayList<>();
-      for (Range range : ranges) {
-        nextRanges.add(range);
-        if (range.isOpen && openCount < MAXIMUM_OPEN_RANGE_COUNT) {
-          List<Range> parts = range.splitRemainder();
-          nextRanges.addAll(parts);
-          openCount += parts.size();
-        }
+    Range first = new Range(null, null);
+    startRange(first);
+    try {
+      while (!tasks.isEmpty()) {
+        tasks.remove().join();
       }
-      ranges = nextRanges;
-      openRanges = ranges.stream().filter(range -> range.isOpen).toList();
+    } catch (CompletionException e) {
+      isCancelled = true;
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    List<Range> ranges = new ArrayList<>();
+    for (Range range = first; range != null; range = range.next) {
+      ranges.add(range);
     }
     return ranges;
+  }
+
+  private void startRange(Range range) {
+    openRangeCount.incrementAndGet();
+    tasks.add(
+        CompletableFuture.runAsync(() -> listRange(range), environment.parallelism().executor()));
+  }
+
+  private void listRange(Range range) {
+    while (!isCancelled && range.readPage()) {
+      if (openRangeCount.get() < environment.parallelism().limit()) {
+        range.splitRemainder().forEach(this::startRange);
+      }
+    }
+    openRangeCount.decrementAndGet();
   }
 
   /** The keys above {@code lowerBound}, up to and including {@code upperBound}. */
@@ -84,14 +102,15 @@ final class ParallelListing {
 
     private @Nullable String token;
     private int largestPageSize;
-    private boolean isOpen = true;
+    private @Nullable Range next;
 
     Range(@Nullable Location lowerBound, @Nullable Location upperBound) {
       this.lowerBound = lowerBound;
       this.upperBound = upperBound;
     }
 
-    void readPage() {
+    /** Returns whether the range has another page. */
+    boolean readPage() {
       ListPage page =
           token == null && lowerBound != null
               ? environment.store().listPageAfter(prefix, lowerBound)
@@ -108,7 +127,7 @@ final class ParallelListing {
         }
         objects.add(object);
       }
-      isOpen = token != null && followingKey == null;
+      return token != null && followingKey == null;
     }
 
     /**
@@ -131,14 +150,19 @@ final class ParallelListing {
               Arrays.mismatch(keys.get(0).toCharArray(), middleKey),
               Arrays.mismatch(middleKey, lastKey.toCharArray()));
       List<Range> parts = new ArrayList<>();
-      for (int index = prefix.uri().length() + 1; index < sharedLength - 1; index++) {
+      for (int index = prefix.uri().length() + 1;
+          index < Math.min(sharedLength - 1, lastKey.length());
+          index++) {
         char character = lastKey.charAt(index);
         Location boundary = new Location(lastKey.substring(0, index) + (char) (character + 1));
         // Letters far before the first difference are usually the same in all keys.
         if (character < 'z'
             && Character.digit(character, index < sharedLength - 3 ? 10 : 36) >= 0
             && (upperBound == null || boundary.compareTo(upperBound) < 0)) {
-          parts.add(0, new Range(boundary, upperBound));
+          Range part = new Range(boundary, upperBound);
+          parts.add(part);
+          part.next = next;
+          next = part;
           upperBound = boundary;
         }
       }

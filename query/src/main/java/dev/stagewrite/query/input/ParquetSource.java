@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
 final class ParquetSource implements InputSource {
   /** Footer reads are small and wait for the store, so more of them run at once. */
-  private static final int CONCURRENCY_FACTOR = 4;
+  private static final int CONCURRENCY_FACTOR = 16;
+
+  /** Each read beyond the usual concurrency needs a new thread and connection. */
+  private static final int FILES_PER_EXTRA_READ = 32;
 
   private static final int FIRST_TAIL_BYTES = 64 << 10;
 
@@ -62,10 +65,14 @@ final class ParquetSource implements InputSource {
     this.name = name;
     this.locations = locations;
     ConcurrentMap<List<SchemaElement>, FileSchema> schemas = new ConcurrentHashMap<>();
+    int usualLimit = environment.parallelism().limit();
     files =
         environment
             .parallelism()
-            .withLimit(CONCURRENCY_FACTOR * environment.parallelism().limit())
+            .withLimit(
+                Math.min(
+                    CONCURRENCY_FACTOR * usualLimit,
+                    usualLimit + objects.size() / FILES_PER_EXTRA_READ))
             .map(objects, file -> describeFile(environment.store(), file, schemas));
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
     Map<String, Location> origins = new HashMap<>();

@@ -134,8 +134,15 @@ final class BatchPlanner {
       String column, List<Integer> fileIndexes, int batchCount, long maximumBytes) {
     return KeyStatistics.readRowGroups(environment, input, column, fileIndexes)
         .flatMap(
-            rowGroups -> KeyRangePlanner.planRanges(column, rowGroups, batchCount, maximumBytes)
- .map(ranges -> isSizeAutomatic && BatchSizer.needsSmallTail(ranges.size(), batchSizeBytes, slotCount) ? KeyRangePlanner.splitTail(ranges, rowGroups, slotCount / 2) : ranges));
+            rowGroups ->
+                KeyRangePlanner.planRanges(column, rowGroups, batchCount, maximumBytes)
+                    .map(
+                        ranges ->
+                            isSizeAutomatic
+                                    && BatchSizer.needsSmallTail(
+                                        ranges.size(), batchSizeBytes, slotCount)
+                                ? KeyRangePlanner.splitTail(ranges, rowGroups, slotCount / 2)
+                                : ranges));
   }
 
   private Optional<Division> divideByPartition(

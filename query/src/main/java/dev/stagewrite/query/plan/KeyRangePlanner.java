@@ -1,17 +1,17 @@
 package dev.stagewrite.query.plan;
 
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
-import java.util.Objects;
 import dev.stagewrite.query.plan.KeyStatistics.RowGroupKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Divides an input that is roughly ordered by an integer key into ranges of that key. Each batch

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.ListPage;
@@ -11,10 +12,11 @@ import dev.stagewrite.core.table.Environment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -36,13 +38,16 @@ class ParallelListingTest {
   private static final class ListingStore extends InterceptingObjectStore {
     private final Comparator<String> order;
     private final List<ObjectInfo> objects;
-    private final IntSupplier pageSizes;
+    private final IntUnaryOperator pageSizes;
     private final AtomicInteger requestCount = new AtomicInteger();
     private final AtomicInteger longestChain = new AtomicInteger();
     private boolean isStartIgnored;
 
     ListingStore(
-        IntFunction<String> layout, int keyCount, Comparator<String> order, IntSupplier pageSizes) {
+        IntFunction<String> layout,
+        int keyCount,
+        Comparator<String> order,
+        IntUnaryOperator pageSizes) {
       this.order = order;
       this.pageSizes = pageSizes;
       objects =
@@ -65,7 +70,7 @@ class ParallelListingTest {
       String[] fields = (token == null ? "0 0" : token).split(" ", -1);
       int start = Integer.parseInt(fields[0]);
       int pageCount = Integer.parseInt(fields[1]) + 1;
-      int end = Math.min(objects.size(), start + pageSizes.getAsInt());
+      int end = Math.min(objects.size(), start + pageSizes.applyAsInt(start + pageCount));
       requestCount.incrementAndGet();
       longestChain.accumulateAndGet(pageCount, Math::max);
       return new ListPage(
@@ -97,12 +102,13 @@ class ParallelListingTest {
     for (int seed = 0; seed < 150; seed++) {
       Random random = new Random(seed);
       int pageSizeBound = 4 + random.nextInt(60);
+      long pageSeed = random.nextLong();
       ListingStore store =
           new ListingStore(
               LAYOUTS.get(seed % LAYOUTS.size()),
               random.nextInt(1500),
               orders.get(seed % orders.size()),
-              () -> random.nextInt(pageSizeBound));
+              position -> new SplittableRandom(pageSeed + position).nextInt(pageSizeBound));
       store.isStartIgnored = seed % 7 == 0;
       assertThat(ParallelListing.listObjects(Environment.of(store), PREFIX))
           .as("seed=%d", seed)
@@ -111,9 +117,39 @@ class ParallelListingTest {
   }
 
   @Test
+  void listsPageWhoseLastKeyIsShorterThanThePrefixOfItsOtherKeys() {
+    ListingStore store =
+        new ListingStore(
+            index -> index < 4 ? "0000000000" + index : String.valueOf(index),
+            8,
+            Comparator.naturalOrder(),
+            position -> 5);
+    assertThat(ParallelListing.listObjects(Environment.of(store), PREFIX)).isEqualTo(store.objects);
+  }
+
+  @Test
+  void throwsTheFailureOfAnyRange() {
+    RuntimeException failure = new IllegalStateException("Injected failure");
+    ListingStore store =
+        new ListingStore(
+            LAYOUTS.get(0),
+            5000,
+            Comparator.naturalOrder(),
+            position -> {
+              if (position > 3000) {
+                throw failure;
+              }
+              return 100;
+            });
+    assertThatThrownBy(() -> ParallelListing.listObjects(Environment.of(store), PREFIX))
+        .isSameAs(failure);
+  }
+
+  @Test
   void dividesCommonLayoutsIntoShortRangesWithFewExtraRequests() {
     for (IntFunction<String> layout : LAYOUTS.subList(0, 4)) {
-      ListingStore store = new ListingStore(layout, 25_000, Comparator.naturalOrder(), () -> 100);
+      ListingStore store =
+          new ListingStore(layout, 25_000, Comparator.naturalOrder(), position -> 100);
       assertThat(ParallelListing.listObjects(Environment.of(store), PREFIX))
           .isEqualTo(store.objects);
       assertThat(store.longestChain.get()).as(layout.apply(0)).isLessThan(50);

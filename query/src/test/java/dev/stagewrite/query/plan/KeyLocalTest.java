@@ -302,7 +302,8 @@ class KeyLocalTest extends QueryTestBase {
       }
       plannedCount++;
       int evenCount = evenBatches.size();
-      List<KeyRangePlanner.RangeBatch> batches = KeyRangePlanner.splitTail(evenBatches, rowGroups, random.nextInt(evenCount));
+      List<KeyRangePlanner.RangeBatch> batches =
+          KeyRangePlanner.splitTail(evenBatches, rowGroups, random.nextInt(evenCount));
       cutCount += batches.size() - evenCount;
       for (KeyStatistics.RowGroupKeys rowGroup : rowGroups) {
         if (rowGroup.mayHaveNulls()) {

@@ -5,13 +5,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RangeSink;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -64,11 +64,13 @@ public final class ParquetFooter {
     if (length <= 0 || length > MAXIMUM_FOOTER_BYTES || offset < MAGIC_BYTES) {
       throw new IOException("its footer length " + length + " is invalid");
     }
+    // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
     metadata =
         Util.readFileMetaData(
-            offset >= tailOffset
-                ? new ByteArrayInputStream(tail, (int) (offset - tailOffset), length)
-                : new ByteArrayInputStream(store.readBytes(location, etag, offset, length)));
+            ByteBufferInputStream.wrap(
+                offset >= tailOffset
+                    ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
+                    : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
     fields = ParquetField.listFields(metadata.getSchema());
     checkRowGroups(offset);
   }
