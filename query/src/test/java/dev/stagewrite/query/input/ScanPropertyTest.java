@@ -127,21 +127,6 @@ class ScanPropertyTest extends InputTestBase {
   }
 
   @Test
-  void returnsTheRowsOfLargeZstdPages() throws IOException {
-    // The second row group is too small for the Java decoder, so each column uses both decoders.
-    fixture.writeParquet(
-        "large.parquet",
-        """
-        SELECT v AS ascending, nullif(hash(v) % 90000, v)::BIGINT AS scattered,
-          CASE WHEN v % 7 > 0 THEN repeat('x', v % 2 * 7) || hash(v) % 10000000 END AS label
-        FROM range(150000) r(v)""",
-        "COMPRESSION zstd",
-        "PARQUET_VERSION v1",
-        "ROW_GROUP_SIZE 147456");
-    compareReaders("large.parquet", new Random(1), 1);
-  }
-
-  @Test
   void returnsStringsOfEqualLengthFromAReusedScratchFile() throws IOException {
     // A scratch file of more than 1 MiB is mapped from its second use.
     for (String codec : List.of("zstd", "snappy", "uncompressed")) {

@@ -2,7 +2,6 @@ package dev.stagewrite.query.input.scan;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import dev.stagewrite.query.input.zstd.ZstdFrame;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,39 +11,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.apache.parquet.format.CompressionCodec;
-import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 
 /**
- * Decompresses whole pages into pooled arrays, or into native buffers that it reuses until it is
- * closed. Decompressing the columns in alternating pieces would evict each one's match window from
- * the CPU cache.
+ * Decompresses whole pages into native buffers, which it reuses until it is closed. Decompressing
+ * the columns in alternating pieces would evict each one's match window from the CPU cache.
  */
 final class PageDecompressor implements AutoCloseable {
   static final Set<CompressionCodec> CODECS =
       Set.of(CompressionCodec.UNCOMPRESSED, CompressionCodec.ZSTD, CompressionCodec.SNAPPY);
-
-  private static final ArrayPool ARRAY_POOL = new ArrayPool(Runtime.getRuntime().maxMemory() / 5);
 
   private final ZstdDecompressCtx zstdContext = new ZstdDecompressCtx();
 
   /** In ascending order of capacity. */
   private final List<NativeBuffer> idleBuffers = new ArrayList<>();
 
-  /** The uncompressed bytes of a page. The caller passes it to {@link #releaseContent}. */
-  sealed interface Content {}
-
-  record NativeContent(NativeBuffer buffer) implements Content {}
-
-  /** The bytes lie in {@code array} from {@code start}, and at least two words follow them. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record HeapContent(byte[] array, int start) implements Content {}
-
   /**
    * Decompresses the {@code storedBytes} at {@code offset} to exactly {@code sizeBytes}. They are
-   * read from {@code channel} unless {@code mapping}, a prefix of the same file, holds them.
+   * read from {@code channel} unless {@code mapping}, a prefix of the same file, holds them. The
+   * caller passes the result to {@link #releaseBuffer}.
    */
-  Content decompressRange(
+  NativeBuffer decompressRange(
       FileChannel channel,
       ByteBuffer mapping,
       long offset,
@@ -71,52 +58,7 @@ final class PageDecompressor implements AutoCloseable {
     }
   }
 
-  private Content decompressPage(CompressionCodec codec, ByteBuffer source, int sizeBytes)
-      throws IOException {
-    Content content = codec == CompressionCodec.ZSTD ? decodeFrame(source, sizeBytes) : null;
-    return content != null
-        ? content
-        : new NativeContent(decompressToBuffer(codec, source, sizeBytes));
-  }
-
-  /**
-   * Decodes a zstd frame in Java. Returns null if the library is faster, if the heap has no room,
-   * or if the frame is malformed, which the library then reports.
-   */
-  private @Nullable HeapContent decodeFrame(ByteBuffer source, int sizeBytes) throws IOException {
-    ZstdFrame frame = ZstdFrame.parseFrame(source, sizeBytes).orElse(null);
-    if (frame == null || !frame.isFasterThanLibrary()) {
-      return null;
-    }
-    byte[] array = ARRAY_POOL.acquireArray(frame.getOutputLength());
-    if (array == null) {
-      return null;
-    }
-    boolean isDecoded = false;
-    try {
-      NativeBuffer literals = decompressLiterals(frame, source.remaining());
-      isDecoded = frame.decodeContent(literals.bytes(), array);
-      releaseBuffer(literals);
-    } finally {
-      if (!isDecoded) {
-        ARRAY_POOL.releaseArray(array);
-      }
-    }
-    return isDecoded ? new HeapContent(array, ZstdFrame.CONTENT_START) : null;
-  }
-
-  private NativeBuffer decompressLiterals(ZstdFrame frame, int frameBytes) throws IOException {
-    NativeBuffer input = acquireBuffer(frameBytes);
-    try {
-      frame.writeLiteralFrame(input.bytes());
-      return decompressToBuffer(
-          CompressionCodec.ZSTD, input.bytes().flip(), frame.getLiteralCount());
-    } finally {
-      releaseBuffer(input);
-    }
-  }
-
-  private NativeBuffer decompressToBuffer(CompressionCodec codec, ByteBuffer input, int sizeBytes)
+  private NativeBuffer decompressPage(CompressionCodec codec, ByteBuffer input, int sizeBytes)
       throws IOException {
     NativeBuffer output = acquireBuffer(sizeBytes);
     try {
@@ -171,15 +113,7 @@ final class PageDecompressor implements AutoCloseable {
     return buffer;
   }
 
-  void releaseContent(Content content) {
-    if (content instanceof HeapContent heapContent) {
-      ARRAY_POOL.releaseArray(heapContent.array());
-    } else if (content instanceof NativeContent nativeContent) {
-      releaseBuffer(nativeContent.buffer());
-    }
-  }
-
-  private void releaseBuffer(NativeBuffer buffer) {
+  void releaseBuffer(NativeBuffer buffer) {
     idleBuffers.add(buffer);
     idleBuffers.sort(Comparator.comparingInt(idle -> idle.bytes().capacity()));
   }

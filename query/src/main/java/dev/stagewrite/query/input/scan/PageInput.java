@@ -2,9 +2,6 @@ package dev.stagewrite.query.input.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.query.input.scan.PageDecompressor.Content;
-import dev.stagewrite.query.input.scan.PageDecompressor.HeapContent;
-import dev.stagewrite.query.input.scan.PageDecompressor.NativeContent;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -16,8 +13,8 @@ import org.apache.parquet.format.CompressionCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The uncompressed bytes of one page after another. Decoders work on an array with bounds checks,
- * so a page in native memory is copied to the heap piece by piece.
+ * The uncompressed bytes of one page after another. They are copied to the heap piece by piece, so
+ * that decoders work on an array with bounds checks, and a large page needs no large array.
  */
 final class PageInput implements AutoCloseable {
   /** Lets decoders load whole words at the end of the content. */
@@ -30,17 +27,12 @@ final class PageInput implements AutoCloseable {
   private final FileChannel channel;
   private final ByteBuffer mapping;
   private final PageDecompressor decompressor;
-  private byte[] copiedBytes = new byte[PADDING_BYTES];
-
-  /** Either {@link #copiedBytes} or the array of a page that is on the heap. */
-  private byte[] bytes = copiedBytes;
-
-  private @Nullable Content content;
+  private byte[] bytes = new byte[PADDING_BYTES];
   private int position;
   private int limit;
 
   /** The bytes of the page that follow {@link #limit}, if there are any. */
-  private @Nullable ByteBuffer pending;
+  private @Nullable NativeBuffer pending;
 
   PageInput(FileChannel channel, ByteBuffer mapping, PageDecompressor decompressor) {
     this.channel = channel;
@@ -58,14 +50,7 @@ final class PageInput implements AutoCloseable {
     close();
     position = 0;
     limit = 0;
-    content = decompressor.decompressRange(channel, mapping, offset, storedBytes, sizeBytes, codec);
-    if (content instanceof HeapContent heapContent) {
-      bytes = heapContent.array();
-      position = heapContent.start();
-      limit = position + sizeBytes;
-    } else if (content instanceof NativeContent nativeContent) {
-      pending = nativeContent.buffer().bytes();
-    }
+    pending = decompressor.decompressRange(channel, mapping, offset, storedBytes, sizeBytes, codec);
   }
 
   /**
@@ -73,7 +58,6 @@ final class PageInput implements AutoCloseable {
    */
   void openCopy(PageInput source, int length) throws IOException {
     int offset = source.consumeBytes(length);
-    close();
     reserveCapacity(length);
     System.arraycopy(source.bytes, offset, bytes, 0, length);
     position = 0;
@@ -82,8 +66,7 @@ final class PageInput implements AutoCloseable {
 
   private void reserveCapacity(int sizeBytes) {
     if (sizeBytes + PADDING_BYTES > bytes.length) {
-      copiedBytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 4 + PADDING_BYTES);
-      bytes = copiedBytes;
+      bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 4 + PADDING_BYTES);
     }
   }
 
@@ -106,7 +89,7 @@ final class PageInput implements AutoCloseable {
   }
 
   int countRemainingBytes() {
-    return limit - position + (pending == null ? 0 : pending.remaining());
+    return limit - position + (pending == null ? 0 : pending.bytes().remaining());
   }
 
   /** Loads at least {@code length} bytes from the position. */
@@ -125,7 +108,7 @@ final class PageInput implements AutoCloseable {
 
   private void loadBytes(long length) throws IOException {
     checkRemainingBytes(length);
-    ByteBuffer source = requireNonNull(pending);
+    ByteBuffer source = requireNonNull(pending).bytes();
     int count =
         Math.min(
             source.remaining(), Math.max(MINIMUM_READ_BYTES, (int) length - (limit - position)));
@@ -142,10 +125,10 @@ final class PageInput implements AutoCloseable {
     int length = Long.BYTES * count;
     ByteBuffer source;
     if (pending != null && length <= countRemainingBytes()) {
-      pending.position(pending.position() - (limit - position));
+      pending.bytes().position(pending.bytes().position() - (limit - position));
       limit = position;
-      source = pending.slice();
-      pending.position(pending.position() + length);
+      source = pending.bytes().slice();
+      pending.bytes().position(pending.bytes().position() + length);
     } else {
       int offset = consumeBytes(length);
       source = ByteBuffer.wrap(bytes, offset, length);
@@ -189,10 +172,8 @@ final class PageInput implements AutoCloseable {
 
   @Override
   public void close() {
-    if (content != null) {
-      decompressor.releaseContent(content);
-      content = null;
-      bytes = copiedBytes;
+    if (pending != null) {
+      decompressor.releaseBuffer(pending);
       pending = null;
     }
   }
