@@ -1,5 +1,7 @@
 package dev.stagewrite.benchmarks;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
@@ -74,7 +76,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   private int runCount = 3;
 
   @Option(names = "--warm-ups", description = "Untimed runs before them.")
-  private int warmUpRunCount = 1;
+  private int warmUpRunCount = 2;
 
   private int killedStoreCount;
 
@@ -95,10 +97,13 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
         timeJob(cluster, Fault.NONE);
       }
       Map<Fault, List<Double>> seconds = new LinkedHashMap<>();
+      List<Fault> order = new ArrayList<>(faults);
       for (int runIndex = 0; runIndex < runCount; runIndex++) {
-        for (Fault fault : faults) {
+        for (Fault fault : order) {
           seconds.computeIfAbsent(fault, unused -> new ArrayList<>()).add(timeJob(cluster, fault));
         }
+        // The JVMs keep getting faster, which would favor the last fault of every round.
+        Collections.reverse(order);
       }
       seconds.forEach(
           (fault, samples) ->
@@ -106,7 +111,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
       if (faults.contains(Fault.SLOW_WORKER)) {
         System.out.printf(
             Locale.ROOT,
-            "The capacity that a slow worker loses adds %.1f%% with any scheduler.%n",
+            "The capacity that a slow worker loses adds %.1f%% if the others keep their speed.%n",
             100 * (workerCount / (workerCount - 0.9) - 1));
       }
     }
@@ -126,6 +131,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
                     "while kill -STOP $0; read -t 0.09; kill -CONT $0; read -t 0.01; (($? > 128)); do :; done",
                     String.valueOf(nodes.getNodes("worker").get(0).pid()))
                 .start();
+    long previousAttemptCount = countAttemptsOfFirstWorker(nodes);
     AtomicBoolean isInjected = new AtomicBoolean();
     long startNanos = System.nanoTime();
     double wallSeconds;
@@ -144,10 +150,10 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
       wallSeconds = (System.nanoTime() - startNanos) / 1e9;
       System.out.printf(
           Locale.ROOT,
-          "%s: wall=%.2f s, extra attempts=%s%n",
+          "%s: wall=%.2f s, extra attempts=%s, batches of the first worker=%d%n",
           fault,
           wallSeconds,
-          result.replayCountsByCause());
+          result.replayCountsByCause(), countAttemptsOfFirstWorker(nodes) - previousAttemptCount);
     } finally {
       if (throttle != null) {
         throttle.getOutputStream().close();
@@ -157,6 +163,11 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     nodes.startMissingNodes();
     cluster.checkResult(request);
     return wallSeconds;
+  }
+
+  private static long countAttemptsOfFirstWorker(LocalCluster nodes) {
+    JsonNode health = nodes.getAdminClient().readStatus(nodes.getNodes("worker").get(0)).health();
+    return health == null ? 0 : health.at("/worker/stagedAttemptCount").asLong();
   }
 
   private void killNodes(SyntheticCluster cluster, Fault fault) {
