@@ -21,7 +21,7 @@ public final class JvmOptions {
 
   /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
   public static final List<String> COORDINATOR =
-      List.of("-XX:MaxInlineLevel=3", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+      List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100");
 
   /** A client that submits a job and waits has no use for the optimizing compiler. */
   public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");
