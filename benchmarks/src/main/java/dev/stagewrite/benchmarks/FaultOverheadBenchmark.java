@@ -1,7 +1,6 @@
 package dev.stagewrite.benchmarks;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Collections;
 import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -153,7 +153,8 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
           "%s: wall=%.2f s, extra attempts=%s, batches of the first worker=%d%n",
           fault,
           wallSeconds,
-          result.replayCountsByCause(), countAttemptsOfFirstWorker(nodes) - previousAttemptCount);
+          result.replayCountsByCause(),
+          countAttemptsOfFirstWorker(nodes) - previousAttemptCount);
     } finally {
       if (throttle != null) {
         throttle.getOutputStream().close();

@@ -26,9 +26,16 @@ public final class ThreadPools {
    * reuses idle threads, and needs no shutdown.
    */
   public static Executor createBoundedExecutor(String name, int limit) {
+    return createBoundedExecutor(name, limit, new ArrayDeque<>());
+  }
+
+  /**
+   * As {@link #createBoundedExecutor(String, int)}; the waiting tasks start in {@code queue}'s
+   * order.
+   */
+  public static Executor createBoundedExecutor(String name, int limit, Queue<Runnable> queue) {
     Executor threads = Executors.newCachedThreadPool(Parallelism.createThreadFactory(name));
     return new Executor() {
-      private final Queue<Runnable> queue = new ArrayDeque<>();
       private int runningCount;
 
       @Override

@@ -21,6 +21,7 @@ final class BatchTimings {
   /** The input size that takes about as long as a batch's requests and statements. */
   private static final double FIXED_COST_BYTES = 2e6;
 
+  private static final double PEAK_DECAY_FACTOR = 0.95;
   private static final double STRAGGLER_FACTOR = 2;
   private static final double STRAGGLER_MARGIN_NANOS = 100e6;
   private static final double INITIAL_STRAGGLER_THRESHOLD_NANOS = 90e9;
@@ -32,6 +33,13 @@ final class BatchTimings {
 
   /** From taking a slot until the report. */
   private final RollingQuartiles attemptNanosPerByte = new RollingQuartiles(0);
+
+  /** A decaying maximum that includes prefetched batches, because a job starts with small ones. */
+  private double peakCostBytes;
+
+  void addInputSize(Delivery attempt) {
+    peakCostBytes = Math.max(peakCostBytes * PEAK_DECAY_FACTOR, getCostBytes(attempt));
+  }
 
   /**
    * Adds the sample of an attempt that has released its slot, and returns how many times slower
@@ -61,7 +69,9 @@ final class BatchTimings {
     double neededDepth =
         1 + Math.ceil(2 * latencyNanosPerByte.getMedian() / computeNanosPerByte.getMedian());
     double countLimit = Math.min(MAXIMUM_DEPTH, (double) PREFETCH_BATCHES_PER_CLUSTER / slotCount);
-    double limit = Math.min(countLimit, PREFETCH_BYTES_PER_SLOT / costBytes.getMedian());
+    double limit =
+        Math.min(
+            countLimit, PREFETCH_BYTES_PER_SLOT / Math.max(peakCostBytes, costBytes.getMedian()));
     return Math.max(MINIMUM_DEPTH, (int) Math.min(neededDepth, limit));
   }
 

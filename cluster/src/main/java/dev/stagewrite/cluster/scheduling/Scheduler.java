@@ -260,6 +260,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       Delivery delivery = worker.deliveries.get(inputSize.assignmentId());
       if (delivery != null) {
         delivery.inputSizeBytes = inputSize.sizeBytes();
+        if (delivery.job != null) {
+          delivery.job.getTimings(delivery.assignment.batchIndex()).addInputSize(delivery);
+        }
       }
     }
     for (WorkerMessage.Computed computed : message.computed()) {

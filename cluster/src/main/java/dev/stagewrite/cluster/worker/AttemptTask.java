@@ -28,9 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class AttemptTask {
   private static final Duration ZOMBIE_POLL_INTERVAL = Duration.ofMillis(200);
   private final Assignment assignment;
+  private final long sequenceNumber;
   private final WorkerResources resources;
   private final Consumer<WorkerMessage.Computed> computedListener;
   private final Consumer<WorkerMessage.InputSize> inputSizeListener;
+
+  /** The permits of {@code fetchMegabytes} that it must release. */
+  private int heldFetchShare;
+
   private boolean isCancelled;
   private boolean hasTakenSlot;
   private boolean hasReleasedSlot;
@@ -47,13 +52,20 @@ final class AttemptTask {
 
   AttemptTask(
       Assignment assignment,
+      long sequenceNumber,
       WorkerResources resources,
       Consumer<WorkerMessage.Computed> computedListener,
       Consumer<WorkerMessage.InputSize> inputSizeListener) {
     this.assignment = assignment;
+    this.sequenceNumber = sequenceNumber;
     this.resources = resources;
     this.computedListener = computedListener;
     this.inputSizeListener = inputSizeListener;
+  }
+
+  /** Lets the attempt fetch before those that arrive later. Call it before {@link #runAttempt}. */
+  void reserveFetchShare() {
+    heldFetchShare = resources.reserveFetchShare();
   }
 
   Assignment getAssignment() {
@@ -106,6 +118,9 @@ final class AttemptTask {
       try (Batch batch = createBatch(entry.loadRunner())) {
         inputSizeListener.accept(
             new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes()));
+        if (getFetchShare(batch) == 0) {
+          releaseFetchShare();
+        }
         staged =
             assignment.kind() == Assignment.Kind.ISOLATED
                 ? callInSlot(() -> runIsolated(job, batch))
@@ -115,6 +130,8 @@ final class AttemptTask {
       }
     } catch (RuntimeException | Error e) {
       listener.accept(new WorkerMessage.Report(assignment.id(), null, Failure.of(e), false));
+    } finally {
+      releaseFetchShare();
     }
   }
 
@@ -147,17 +164,25 @@ final class AttemptTask {
     }
   }
 
-  private void fetchInput(Batch batch) {
+  private int getFetchShare(Batch batch) {
     // A repeated attempt must be able to overtake a fetch that hangs.
-    int fetchShare =
-        assignment.mayBeStaged() ? 0 : WorkerResources.getFetchShare(batch.getInputSizeBytes());
-    if (fetchShare > 0) {
+    return assignment.mayBeStaged() ? 0 : WorkerResources.getFetchShare(batch.getInputSizeBytes());
+  }
+
+  private void fetchInput(Batch batch) {
+    int fetchShare = getFetchShare(batch);
+    if (fetchShare > 0 && heldFetchShare == 0) {
       awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchShare));
+      heldFetchShare = fetchShare;
     }
-    try {
-      batch.fetchInput();
-    } finally {
-      resources.fetchMegabytes().release(fetchShare);
+    batch.fetchInput();
+    releaseFetchShare();
+  }
+
+  private void releaseFetchShare() {
+    if (heldFetchShare > 0) {
+      resources.fetchMegabytes().release(heldFetchShare);
+      heldFetchShare = 0;
     }
   }
 
@@ -211,7 +236,7 @@ final class AttemptTask {
               markSlotTaken();
               return step.get();
             },
-            resources.slots())
+            resources.getSlotExecutor(sequenceNumber))
         .join();
   }
 

@@ -64,6 +64,7 @@ public final class Worker
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private @Nullable Link activeLink;
   private long activeEpoch;
+  private long nextSequenceNumber;
   private boolean needsRegistration;
   private boolean isDraining;
   private long stagedAttemptCount;
@@ -234,7 +235,12 @@ public final class Worker
       return Optional.empty();
     }
     AttemptTask task =
-        new AttemptTask(assignment, resources, this::addComputed, this::addInputSize);
+        new AttemptTask(
+            assignment, nextSequenceNumber++, resources, this::addComputed, this::addInputSize);
+    // A slot is idle until this attempt is fetched, so prefetches must not compete with it.
+    if (tasks.size() < resources.settings().slotCount()) {
+      task.reserveFetchShare();
+    }
     tasks.put(assignment.id(), task);
     return Optional.of(task);
   }

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.worker;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.table.Environment;
 import java.nio.file.Path;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
@@ -31,6 +32,19 @@ record WorkerResources(
   /** Limits the number of concurrent uploads of tiny results, each of which has a thread. */
   private static final int UPLOADS_PER_SLOT = 32;
 
+  private record SlotTask(long sequenceNumber, Runnable action)
+      implements Runnable, Comparable<SlotTask> {
+    @Override
+    public void run() {
+      action.run();
+    }
+
+    @Override
+    public int compareTo(SlotTask other) {
+      return Long.compare(sequenceNumber, other.sequenceNumber);
+    }
+  }
+
   static WorkerResources of(
       Environment environment, WorkerSettings settings, Path scratchDirectory) {
     return new WorkerResources(
@@ -38,9 +52,28 @@ record WorkerResources(
         scratchDirectory,
         new RunnerCache(
             environment, scratchDirectory, settings.slotMemoryBytes(), settings.slotCount()),
-        ThreadPools.createBoundedExecutor("stagewrite-slot", settings.slotCount()),
+        ThreadPools.createBoundedExecutor(
+            "stagewrite-slot", settings.slotCount(), new PriorityQueue<>()),
         new Semaphore(settings.slotCount() * FETCH_MEGABYTES_PER_SLOT, true),
         new Semaphore(getUploadCapacity(settings), true));
+  }
+
+  /**
+   * Returns the slots for one attempt. Of the fetched attempts, the lowest {@code sequenceNumber}
+   * computes first, so that a job's last small batches do not overtake its larger ones.
+   */
+  Executor getSlotExecutor(long sequenceNumber) {
+    return action -> slots.execute(new SlotTask(sequenceNumber, action));
+  }
+
+  /**
+   * Acquires one slot's permits of {@code fetchMegabytes} if no attempt waits for them, and returns
+   * their number.
+   */
+  int reserveFetchShare() {
+    return !fetchMegabytes.hasQueuedThreads() && fetchMegabytes.tryAcquire(FETCH_MEGABYTES_PER_SLOT)
+        ? FETCH_MEGABYTES_PER_SLOT
+        : 0;
   }
 
   /** Returns the permits of {@code fetchMegabytes} that an input takes. */

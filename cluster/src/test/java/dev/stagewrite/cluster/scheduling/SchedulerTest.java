@@ -154,6 +154,25 @@ class SchedulerTest {
   }
 
   @Test
+  void smallFirstBatchDoesNotDeepenThePrefetchOfLargeOnes() {
+    FakeWorker worker = new FakeWorker(1);
+    addJob(100);
+    long firstId = worker.held.get(0).id();
+    advanceClock(1000);
+    worker.connection.receiveMessage(
+        new WorkerMessage(
+            EPOCH,
+            null,
+            List.of(
+                new WorkerMessage.InputSize(firstId, 40_000_000),
+                new WorkerMessage.InputSize(worker.held.get(1).id(), 160_000_000)),
+            List.of(new WorkerMessage.Computed(firstId, 40_000_000, 100_000_000, 0)),
+            List.of(),
+            false));
+    assertThat(worker.getIndexes()).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void movesPrefetchedBatchToIdleSlot() {
     FakeWorker busy = new FakeWorker(1);
     addJob(2);

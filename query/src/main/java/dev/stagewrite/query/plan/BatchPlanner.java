@@ -97,7 +97,7 @@ final class BatchPlanner {
   private List<BatchInput> splitRowGroups() {
     return toBatches(
         isSizeAutomatic
-            ? BatchSizer.splitWithSmallTail(input.files(), batchSizeBytes, slotCount)
+            ? BatchSizer.splitWithSmallEnds(input.files(), batchSizeBytes, slotCount)
             : InputSplitter.splitFiles(input.files(), batchSizeBytes));
   }
 

@@ -23,7 +23,7 @@ final class BatchSizer {
 
   private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
 
-  /** The batch size of a job's last round. A smaller one would rarely cut a row group. */
+  /** The batch size at a job's start and end. A smaller one would rarely cut a row group. */
   private static final long TAIL_BATCH_BYTES = LARGE_BATCH_BYTES / 4;
 
   private BatchSizer() {}
@@ -36,22 +36,31 @@ final class BatchSizer {
   }
 
   /**
-   * Splits {@code files} into batches of {@code batchSizeBytes}, and those of the last round into
-   * smaller ones. Slots then finish together although replays and uneven batches have shifted them,
-   * and the last upload is short (journal/main-job-pipeline.md).
+   * Splits {@code files} into batches of {@code batchSizeBytes}, and one round of them into smaller
+   * ones. Each slot starts with one of those, whose fetch is short. With the others last, the slots
+   * finish together although replays and uneven batches have shifted them, and the last upload is
+   * short (journal/main-job-pipeline.md).
    */
-  static List<List<InputFile>> splitWithSmallTail(
+  static List<List<InputFile>> splitWithSmallEnds(
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
-    int tailStart = evenBatches.size() - slotCount;
     if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {
       return evenBatches;
     }
-    List<List<InputFile>> batches = new ArrayList<>(evenBatches.subList(0, tailStart));
-    batches.addAll(
-        InputSplitter.splitFiles(
-            evenBatches.stream().skip(tailStart).flatMap(List::stream).toList(), TAIL_BATCH_BYTES));
+    int headCount = (int) (slotCount * TAIL_BATCH_BYTES / LARGE_BATCH_BYTES);
+    int tailStart = evenBatches.size() - (slotCount - headCount);
+    List<List<InputFile>> batches =
+        new ArrayList<>(splitBatches(evenBatches.subList(0, headCount)));
+    batches.addAll(evenBatches.subList(headCount, tailStart));
+    batches.addAll(splitBatches(evenBatches.subList(tailStart, evenBatches.size())));
     return batches;
+  }
+
+  private static List<List<InputFile>> splitBatches(List<List<InputFile>> batches) {
+    return batches.isEmpty()
+        ? batches
+        : InputSplitter.splitFiles(
+            batches.stream().flatMap(List::stream).toList(), TAIL_BATCH_BYTES);
   }
 
   /**

@@ -48,13 +48,15 @@ class BatchSizerTest {
   void smallTailAbsorbsRepeatedBatches() {
     List<InputFile> files = createFilesWithShortLastRowGroup(32);
     List<List<InputFile>> batches =
-        BatchSizer.splitWithSmallTail(files, BatchSizer.chooseBatchSize(files, 8), 8);
+        BatchSizer.splitWithSmallEnds(files, BatchSizer.chooseBatchSize(files, 8), 8);
     assertThat(batches).hasSize(24 + 8 * 4);
+    assertThat(batches.subList(8, 32))
+        .allMatch(batch -> BatchInput.of(batch).sumSizeBytes() == 160_000_000);
     assertThat(batches.stream().mapToLong(batch -> BatchInput.of(batch).sumSizeBytes()).sum())
         .isEqualTo(BatchInput.of(files).sumSizeBytes());
 
     List<List<InputFile>> attempts = new ArrayList<>(batches);
-    attempts.add(0, batches.get(0));
+    attempts.add(8, batches.get(8));
     assertThat(BatchSizer.estimateDuration(attempts, 8)).isLessThan(750_000_000L);
   }
 
@@ -62,7 +64,7 @@ class BatchSizerTest {
   @ValueSource(ints = {8, 400})
   void jobOfOneOrManyRoundsKeepsEvenBatches(int fileCount) {
     assertThat(
-            BatchSizer.splitWithSmallTail(
+            BatchSizer.splitWithSmallEnds(
                 createFilesWithShortLastRowGroup(fileCount), 160_000_000, 8))
         .hasSize(fileCount);
   }
@@ -105,7 +107,7 @@ class BatchSizerTest {
             offsets,
             null);
     List<List<InputFile>> batches =
-        BatchSizer.splitWithSmallTail(List.of(file), 4 * rowGroupBytes, 8);
+        BatchSizer.splitWithSmallEnds(List.of(file), 4 * rowGroupBytes, 8);
     assertThat(batches).hasSize(24 + 32);
     long nextOffset = 0;
     for (InputFile part : batches.stream().flatMap(List::stream).toList()) {
