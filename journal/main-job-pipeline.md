@@ -90,8 +90,41 @@ clusters at different loads, so the gain is only likely.
   `DUCKDB_JE_MALLOC_CONF=dirty_decay_ms:10000,narenas:2` gave 0.5 million, an estimated 1.5% of the CPU. It was not
   adopted: it must be set outside the JVM, and two arenas were not tried on a large machine.
 
+## The fixed time
+
+After those changes about 0.5 s of a job was not computation. A second series of timelines recorded every store request, on 11
+cores of a loaded machine with a shared disk. Each figure is from the second and third jobs of one cluster. Wall times varied
+by more than the gains, so only phases are compared.
+
+| Phase, ms | Before | After | Change |
+|---|---|---|---|
+| First fetch, until half of the slots compute | 158, 159 | 49, 41 | Eight of the 32 small batches run first, and their fetches reserve their permits on arrival |
+| From the plan until the first fetch of all slots can start | 23 to 36 | 26 | One read of the plan's chunk instead of 16 |
+| `shipment_totals`: from the first idle slot to the last (three jobs) | 1,002, 953, 805 | 443, 581, 359 | The last four ranges are cut in two |
+| The same | 443, 581, 359 | 405, 499, 404 | Fetched batches compute in the order of their assignment; no clear gain |
+| Coordinator CPU, s | 2.6, 2.6 | 1.8, 1.5 | Less inlining (rest-catalog.md). The compilers are still 45% of it |
+
+A worker now also starts an engine for each slot between jobs, not only one. That moves an engine's start, 33 ms in
+planning-time.md, out of each slot's first batch; it was not timed alone.
+
+Small first batches would have deepened the prefetch of the large ones to six for each slot on a slow network, because the
+byte limit used the median size. It now uses a decaying maximum.
+
+### Which key ranges to cut
+
+Each further boundary reads one row group twice. A simulation of 32 ranges of four row groups on eight slots, with 4% replays and
+14% noise, gave these mean durations in batch times:
+
+| Cost of a boundary, in row groups | No cut | Last 8 in halves | Last 4 in halves | Last 4 in quarters | Last 4 as 3, 3, 2, 2, 2, 2, 1, 1 (chosen) |
+|---|---|---|---|---|---|
+| 0.3 | 4.82 | 4.53 | 4.54 | 4.50 | 4.49 |
+| 1 | 4.82 | 4.71 | 4.63 | 4.74 | 4.57 |
+
 ## What remains
 
-About 0.5 s of a job is not computation: 170 ms of planning, 110 ms for the first fetch, half of a small
-batch of idle time for each slot, and 70 to 140 ms for the last upload and the commit. The rest needs less CPU, of
-which 63% is inside DuckDB. parquet-scan.md tries another Parquet reader.
+- **Planning did not get shorter.** Of its 150 to 200 ms, 25 are six sequential reads on store nodes whose code is not yet compiled,
+  35 to 45 the footers, 50 to 80 DuckDB and the analysis, and 25 two writes. The check for ENUM columns added about 25 of those.
+- **The tail** is about half a small batch of idle time for each slot, 60 to 80 ms for the last upload and 50 for the commit.
+  A batch cannot be smaller than a row group.
+- **The disk.** In the last trace it was the limit: uploads took up to 2 s and ended together, 350 ms after the last computation, and
+  the plan's writes took 70 to 160 ms each. Other processes used that disk, and the benchmark had just deleted the previous output.

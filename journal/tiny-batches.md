@@ -39,3 +39,18 @@ writes of 10 ms and twelve reads of 4 ms, on store nodes whose code is not yet c
 
 On 32 quiet cores, three alternating invocations of `bin/benchmark small-job --runs 5` gave medians of 299 to 313 ms at `b5cd36b` and
 215 to 232 ms at `a3603b8`, which also keeps the planner's engine between jobs. That misses the aim of 200 ms.
+
+## Where the remaining CPU is
+
+`perf record -g` of the third job of `tiny-batches --batches 25000`, on 11 cores of a loaded machine:
+
+| Threads | Share |
+|---|---|
+| The stores' event loops: four S3 requests for each batch, and the requests between nodes | 36% |
+| The stores' Raft threads | 15% |
+| The worker's slots, mostly inside DuckDB | 19% |
+| The worker's attempts: half is the S3 client, and a seventh its signatures | 14% |
+| The coordinator, of which more than half checks files | 7% |
+
+No step of the worker or the coordinator that could be removed exceeds 3%. 10,000 batches/s needs fewer requests: the only
+optional one is the coordinator's check that a file exists, which guards the commit and stays. Nothing was changed.

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -40,7 +41,7 @@ public final class CatalogWarmUp {
       for (int index = 0; index < REQUEST_COUNT; index++) {
         sendRequest(uri, settings.token());
       }
-    } catch (IOException e) {
+    } catch (IOException | StagewriteException e) {
       LOGGER.debug("The catalog's warm-up ended early: {}", e.toString());
     }
   }

@@ -273,6 +273,20 @@ class KeyLocalTest extends QueryTestBase {
   }
 
   @Test
+  void lastKeyRangesDecreaseInSize() {
+    List<KeyStatistics.RowGroupKeys> rowGroups =
+        IntStream.range(0, 24)
+            .mapToObj(
+                index -> new KeyStatistics.RowGroupKeys(index, 0, 4, 100, index, index, false))
+            .toList();
+    List<KeyRangePlanner.RangeBatch> evenBatches =
+        KeyRangePlanner.planRanges("k", rowGroups, 6, Long.MAX_VALUE).orElseThrow();
+    assertThat(KeyRangePlanner.splitTail(evenBatches, rowGroups, 4))
+        .extracting(batch -> batch.rowGroups().size())
+        .containsExactly(4, 4, 3, 3, 2, 2, 2, 2, 1, 1);
+  }
+
+  @Test
   void keyRangesOfRandomRowGroupsCoverEveryKeyOnce() {
     int plannedCount = 0;
     int cutCount = 0;
