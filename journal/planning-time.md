@@ -31,6 +31,40 @@ no range has more than 17. Listing by directory was rejected, because a flat pre
 A store that ignores `start-after`, or sorts `/` first, could drop input silently. So each range reads one key
 beyond its end, which must be the first key of the next range; otherwise the prefix is listed again in sequence.
 
+### On separate machines
+
+The 600-worker run still planned for 25 to 35 s. A smaller cluster reproduced that: six store nodes of 4 cores, a coordinator of 8
+with a 1 GB heap, 250,000 copies of one file of 200 events, and the same listing faults, which include a wait of 2 s. No machine's CPU
+was saturated. A read took 6.5 ms without load, and bare reads of 2.9 KB ran at 7,400/s with 64 in flight, 17,300/s with 256 and
+24,800 to 29,400/s with 1,024. The loopback benchmark had a third of that latency, and footers of two columns.
+
+| Phase of a coordinator's second job, one traced run each, s | Before | After | Change |
+|---|---|---|---|
+| Staleness bound | 2.0 | 2.0 | |
+| Listing | 5.3 | 2.8 | Each range has its own task, where every round waited for its slowest page; up to 64 ranges instead of 16 |
+| Footers | 21.5 | 10.2 | Up to 1,024 reads at a time, and no lock for each byte that Thrift reads |
+| Pruning by statistics | 0.7 | 0.2 | The bounds of other columns are skipped, not decoded |
+| Writing the plan | 0.6 | 0.3 | None; the two traces ran on different machines |
+
+Without tracing, from submit until the job was open, old and new alternately on one cluster. The jobs were then aborted.
+
+| | First job of a coordinator, s | Second job, s |
+|---|---|---|
+| `fcbc32a` | 29.3, 27.9, 27.2 | 24.4, 22.8, 24.1 |
+| `5f57302`, with the JVM options below | 19.2, 17.1, 17.8 | 16.7, 15.1, 14.4 |
+
+Footers now arrive at 25,000/s, or 85 MB/s on a link of about 100. More would need other machines to read them. Overlapping
+them with the listing could save at most 2.8 s, and was not built.
+
+| Coordinator's JVM options, one run each | First and second job, s | Optimizing compiler, CPU s |
+|---|---|---|
+| None | 23.8, 16.6 | 11.3 |
+| The store's inlining limits | 21.0; with a 512 MB heap 22.5, 19.0 | 3.2 |
+| `-XX:InlineSmallCode=500 -XX:FreqInlineSize=100` (chosen) | 19.1, 14.7 | 4.0 |
+
+The first runs with 1,024 threads took 42, 40 and 26 s, and I suspected that they starved the compiler. Those runs had Flight Recorder
+on, and no run without it was slow. On 3 cores the first job took 38 s, against 42 s with the old code.
+
 ## An Iceberg table of 250,000 files
 
 `bin/benchmark first-batch` on the same machine, 14 columns, from submit until batch 0 is staged. Three invocations
