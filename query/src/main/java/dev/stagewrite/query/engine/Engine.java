@@ -101,6 +101,8 @@ public final class Engine implements AutoCloseable {
     properties.setProperty("threads", String.valueOf(settings.threadCount()));
     properties.setProperty("pin_threads", "off");
     properties.setProperty("async_threads", "0");
+    // A recursive CTE would otherwise block its thread on a read that no other thread runs.
+    properties.setProperty("debug_physical_table_scan_execution_strategy", "SYNCHRONOUS");
     properties.setProperty("memory_limit", settings.memoryLimitBytes() + "B");
     properties.setProperty("temp_directory", directory.resolve("spill").toString());
     // Input files are rewritten in place for each batch, so their content must never be cached.

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class EngineTest {
@@ -53,6 +54,24 @@ class EngineTest {
         .extracting(StagewriteException::getCodeOf)
         .isEqualTo(ErrorCode.INVALID_INPUT);
     assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void scansParquetInTheRecursivePartOfACteOnOneThread() {
+    try (Engine engine = new Engine(root, 1)) {
+      String file = Sql.quoteLiteral(engine.getDirectory().resolve("edges.parquet"));
+      engine.execute("COPY (SELECT range AS parent, range + 1 AS child FROM range(3)) TO " + file);
+      assertThat(
+              engine.query(
+                  """
+                  WITH RECURSIVE nodes(id) AS (
+                    SELECT 0::BIGINT UNION ALL SELECT child FROM nodes JOIN %s ON id = parent)
+                  FROM nodes"""
+                      .formatted(file),
+                  row -> row.getInt(1)))
+          .containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
   }
 
   @Test
