@@ -14,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.StringJoiner;
@@ -26,6 +27,10 @@ import org.apache.iceberg.TableMetadata;
  */
 public final class ResultChecker {
   private static final int DOWNLOAD_CONCURRENCY = 8;
+
+  /** The store frees deleted files in the background, which would stall the next run's writes. */
+  private static final Duration DELETION_DELAY = Duration.ofSeconds(2);
+
   private final Environment environment;
   private final Path scratchDirectory;
   private final StringJoiner checksumColumns = new StringJoiner(", ");
@@ -89,6 +94,7 @@ public final class ResultChecker {
     environment
         .parallelism()
         .forEach(locations, location -> environment.store().deleteObjects(List.of(location)));
+    environment.sleeper().sleep(DELETION_DELAY);
     return new Output(
         files.stream().mapToLong(DataFile::recordCount).sum(),
         files.size(),

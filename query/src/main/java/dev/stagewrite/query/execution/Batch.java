@@ -14,6 +14,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.BatchSizer;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,9 +34,6 @@ public final class Batch implements AutoCloseable {
 
   /** The buffers of a tiny file take several times its size. */
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
-
-  /** A bucket's size is unknown before its fetch, so prefetch treats it as a full-size batch. */
-  private static final long NOMINAL_BUCKET_BYTES = 160_000_000;
 
   private final BatchRunner runner;
   private final QueryPlan plan;
@@ -75,9 +73,12 @@ public final class Batch implements AutoCloseable {
     this.sourceExchange = bucket >= 0 ? plan.exchange() : null;
   }
 
-  /** Returns the bytes of the split input that the batch covers, or a reducer's nominal size. */
+  /**
+   * Returns the bytes of the split input that the batch covers. A bucket's size is unknown before
+   * its fetch, so a reducer counts as a large batch.
+   */
   public long getInputSizeBytes() {
-    return sourceExchange != null ? NOMINAL_BUCKET_BYTES : input.sumSizeBytes();
+    return sourceExchange != null ? BatchSizer.LARGE_BATCH_BYTES : input.sumSizeBytes();
   }
 
   /** Returns the size of the files that the compute phase produced. */

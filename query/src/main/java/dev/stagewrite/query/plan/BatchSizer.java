@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /** Chooses the batch size of a job whose user gave none. */
-final class BatchSizer {
+public final class BatchSizer {
   /** The usual size for a large input. */
-  static final long LARGE_BATCH_BYTES = 160_000_000;
+  public static final long LARGE_BATCH_BYTES = 160_000_000;
 
   /** The size below which more batches would only write smaller files. */
   static final long SMALL_BATCH_BYTES = 16_000_000;
