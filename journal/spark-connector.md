@@ -53,10 +53,10 @@ of the same query, and Spark's application id changes with each retry. So the id
 only way to write: `CREATE TABLE ... USING`, `saveAsTable` and temporary views are refused, so `INSERT` has no target. The
 Java API and the coordinator's API already take the id as a required argument.
 
-A required id invites a constant one, in a loop or as a session setting, and every append after the first would then be skipped with
-only a warning. A session therefore remembers the plan hash of each id that it committed, and refuses another plan. The hash is not
-stored with the job: it includes object identities, so a new process could not repeat it. For the same reason, a retry within the
-session that rebuilds an RDD or a UDF gets this error too.
+A required id invites a constant one, in a loop or as a session setting, and every append after the first is then skipped with
+only a warning. In `514580c`, a session remembered the plan hash of each id that it committed, and refused another plan. That was
+removed, because it also refused true retries: 9 of 39 DataFrames had another hash when built twice, through a `WITH` clause,
+a random seed, an RDD or a UDF. No comparison can be exact, since a retry may even hold another literal, such as the current time.
 
 ## A rerun after a lost driver
 

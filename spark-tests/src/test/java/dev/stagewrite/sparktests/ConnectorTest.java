@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -258,18 +257,12 @@ final class ConnectorTest {
   }
 
   @Test
-  void refusesAJobIdThatTheSessionCommittedFromAnotherQuery(@TempDir Path directory) {
-    String input = directory.resolve("input").toString();
-    createRows(0, 10).write().parquet(input);
-    Consumer<String> append =
-        filter ->
-            createWriter(spark.read().parquet(input).where(filter), "append")
-                .option("job-id", "nightly")
-                .save(table.toString());
-    append.accept("id < 5");
-    append.accept("id < 5");
-    assertThatThrownBy(() -> append.accept("id >= 5")).hasMessageContaining("its own job-id");
-    assertRows(createRows(0, 5));
+  void acceptsARetryThatBuildsItsDataFrameAgain() {
+    String sql = "WITH numbers AS (SELECT id, rand() AS x FROM range(10)) SELECT * FROM numbers";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      createWriter(spark.sql(sql), "append").option("job-id", "nightly").save(table.toString());
+    }
+    assertThat(readTable(spark, table).count()).isEqualTo(10);
   }
 
   @Test
@@ -277,11 +270,7 @@ final class ConnectorTest {
     createWriter(createRows(0, 10), "append").option("job-id", "nightly").save(table.toString());
     long fileCount = countFiles(table, ".*");
     Dataset<Row> failingRows =
-        spark
-            .newSession()
-            .createDataFrame(createRows(0, 10).javaRDD(), createRows(0, 10).schema())
-            .where("assert_true(id < 0) IS NULL")
-            .repartition(3);
+        createRows(0, 10).where("assert_true(id < 0) IS NULL").repartition(3);
     createWriter(failingRows, "append").option("job-id", "nightly").save(table.toString());
     assertThatThrownBy(
             () ->

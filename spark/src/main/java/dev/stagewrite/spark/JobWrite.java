@@ -139,7 +139,6 @@ final class JobWrite implements BatchWrite {
     awaitCollection();
     try {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());
-      CommittedQueries.recordQuery(request.options());
       LOGGER.info(
           "job={} version={} rowCount={} fileCount={} is committed",
           jobId,

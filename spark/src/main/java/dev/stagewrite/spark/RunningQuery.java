@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -34,15 +33,6 @@ final class RunningQuery {
   /** Returns the plan of the rows that are being written. Must run on the query's thread. */
   static SparkPlan getPhysicalPlan() {
     return ((V2TableWriteExec) getExecution().executedPlan()).query();
-  }
-
-  /** Returns a hash of the written rows' logical plan. Must run on the query's thread. */
-  static int computePlanHash() {
-    return ((V2WriteCommand) getExecution().analyzed()).query().semanticHash();
-  }
-
-  static String getSessionId() {
-    return getExecution().sparkSession().sessionUUID();
   }
 
   private static QueryExecution getExecution() {

@@ -117,13 +117,6 @@ final class TargetTable implements SupportsWrite {
     return isDynamic && isPartitioned ? WriteMode.OVERWRITE_PARTITIONS : WriteMode.OVERWRITE;
   }
 
-  private void reportOutcome(JobRequest request) {
-    long version = Committer.getOutcome(options.jobId(), request.openJob(1).state()).version();
-    CommittedQueries.checkSameQuery(options);
-    LOGGER.warn(
-        "job={} was already committed as version {}; nothing is written", options.jobId(), version);
-  }
-
   private Write createWrite(JobRequest request) {
     if (request.mode() == WriteMode.APPEND && options.isJobIdGenerated()) {
       throw StagewriteException.ofInvalidInput(
@@ -133,7 +126,11 @@ final class TargetTable implements SupportsWrite {
       return new V1Write() {
         @Override
         public InsertableRelation toInsertableRelation() {
-          return (data, overwrite) -> reportOutcome(request);
+          return (data, overwrite) ->
+              LOGGER.warn(
+                  "job={} was already committed as version {}; nothing is written",
+                  options.jobId(),
+                  Committer.getOutcome(options.jobId(), request.openJob(1).state()).version());
         }
       };
     }
