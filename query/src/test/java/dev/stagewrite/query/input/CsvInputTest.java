@@ -109,6 +109,13 @@ class CsvInputTest extends InputTestBase {
   }
 
   @Test
+  void refusesFileThatWasTruncatedToNothing() throws IOException {
+    fixture.writeFile("rates/1.csv", "zone,rate\n1,2\n".getBytes(UTF_8));
+    fixture.writeFile("rates/2.csv", new byte[0]);
+    assertInvalid(() -> fixture.openInput("rates"), "2.csv", "0 bytes");
+  }
+
+  @Test
   void refusesUtf16AndInputPastTheLimits() throws IOException {
     assertInvalid(() -> openCsv(",".repeat(200_000)), "200001 columns");
     assertInvalid(
