@@ -89,7 +89,7 @@ public final class BucketFetcher {
         file ->
             Optional.of(
                 ParquetFooter.read(
-                    localStore, file.location(), null, file.sizeBytes(), TAIL_BYTES)),
+                    localStore, file.location(), null, file.sizeBytes(), TAIL_BYTES, unused -> {})),
         WINDOW_SEGMENT_COUNT);
   }
 }

@@ -175,7 +175,8 @@ public final class InputResolver {
 
   /** Directory markers and Hive's empty buckets also have no bytes, but not these extensions. */
   private static void refuseTruncatedFile(String name, ObjectInfo file) {
-    if (file.sizeBytes() == 0 && (file.location().getName().endsWith(".parquet") || CsvSource.isCsv(file.location()))) {
+    if (file.sizeBytes() == 0
+        && (file.location().getName().endsWith(".parquet") || CsvSource.isCsv(file.location()))) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows",
           name, file.location());

@@ -89,9 +89,24 @@ final class ParquetSource implements InputSource {
 
   private DescribedFile describeFile(
       ObjectStore store, ObjectInfo file, ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
-    ParquetFooter footer =
-        ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes(), tailBytes.get());
-    tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
+    try (FooterBudget.Reservation reservation = FooterBudget.SHARED.createReservation()) {
+      ParquetFooter footer =
+          ParquetFooter.read(
+              store,
+              file.location(),
+              file.etag(),
+              file.sizeBytes(),
+              tailBytes.get(),
+              reservation::reserveBytes);
+      tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
+      return summarizeFooter(file, footer, schemas);
+    }
+  }
+
+  private static DescribedFile summarizeFooter(
+      ObjectInfo file,
+      ParquetFooter footer,
+      ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
     FileMetaData metadata = footer.getMetadata();
     FileSchema schema =
         schemas.computeIfAbsent(

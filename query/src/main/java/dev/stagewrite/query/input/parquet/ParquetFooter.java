@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnChunk;
@@ -41,7 +42,12 @@ public final class ParquetFooter {
   private final List<ParquetField> fields;
 
   private ParquetFooter(
-      ObjectStore store, Location location, @Nullable String etag, long sizeBytes, int tailBytes)
+      ObjectStore store,
+      Location location,
+      @Nullable String etag,
+      long sizeBytes,
+      int tailBytes,
+      IntConsumer beforeRead)
       throws IOException {
     this.store = store;
     this.location = location;
@@ -50,6 +56,7 @@ public final class ParquetFooter {
       throw new IOException("it has only " + sizeBytes + " bytes");
     }
     tailOffset = Math.max(0, sizeBytes - tailBytes);
+    beforeRead.accept((int) (sizeBytes - tailOffset));
     tail = store.readBytes(location, etag, tailOffset, (int) (sizeBytes - tailOffset));
     ByteBuffer trailer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
     int magic = trailer.getInt(tail.length - MAGIC_BYTES);
@@ -64,6 +71,7 @@ public final class ParquetFooter {
     if (length <= 0 || length > MAXIMUM_FOOTER_BYTES || offset < MAGIC_BYTES) {
       throw new IOException("its footer length " + length + " is invalid");
     }
+    beforeRead.accept(length);
     // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
     metadata =
         Util.readFileMetaData(
@@ -83,14 +91,24 @@ public final class ParquetFooter {
         location,
         etag,
         sizeBytes,
-        sizeBytes <= WHOLE_READ_LIMIT_BYTES ? WHOLE_READ_LIMIT_BYTES : TAIL_BYTES);
+        sizeBytes <= WHOLE_READ_LIMIT_BYTES ? WHOLE_READ_LIMIT_BYTES : TAIL_BYTES,
+        unused -> {});
   }
 
-  /** Reads a footer, in one request if {@link #getSizeBytes} is at most {@code tailBytes}. */
+  /**
+   * Reads a footer, in one request if {@link #getSizeBytes} is at most {@code tailBytes}.
+   *
+   * @param beforeRead gets the size of the tail, and then that of the footer; it may block
+   */
   public static ParquetFooter read(
-      ObjectStore store, Location location, @Nullable String etag, long sizeBytes, int tailBytes) {
+      ObjectStore store,
+      Location location,
+      @Nullable String etag,
+      long sizeBytes,
+      int tailBytes,
+      IntConsumer beforeRead) {
     try {
-      return new ParquetFooter(store, location, etag, sizeBytes, tailBytes);
+      return new ParquetFooter(store, location, etag, sizeBytes, tailBytes, beforeRead);
     } catch (IOException e) {
       throw createCorruptException(location, e);
     }
