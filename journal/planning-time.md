@@ -65,6 +65,10 @@ them with the listing could save at most 2.8 s, and was not built.
 The first runs with 1,024 threads took 42, 40 and 26 s, and I suspected that they starved the compiler. Those runs had Flight Recorder
 on, and no run without it was slow. On 3 cores the first job took 38 s, against 42 s with the old code.
 
+I had tested only small footers: 1,024 decoded footers of 229 KB exhausted a 512 MB heap. `FooterBudget` now bounds their bytes. It came
+after the runs above. Its semaphore is not fair: 1,024 threads that each held it for 30 ms passed a fair one 14,000 to 15,400 times a second,
+and this one 28,000 times.
+
 ## An Iceberg table of 250,000 files
 
 `bin/benchmark first-batch` on the same machine, 14 columns, from submit until batch 0 is staged. Three invocations

@@ -13,7 +13,9 @@ final class FooterBudget {
 
   FooterBudget(int limitBytes) {
     this.limitBytes = limitBytes;
-    freeBytes = new Semaphore(limitBytes, true);
+    // A fair semaphore would start only one read for each thread wake-up
+    // (journal/planning-time.md).
+    freeBytes = new Semaphore(limitBytes);
   }
 
   Reservation createReservation() {
