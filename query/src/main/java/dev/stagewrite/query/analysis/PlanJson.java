@@ -52,7 +52,11 @@ final class PlanJson {
   static JsonNode requireSuccess(JsonNode result) {
     if (result.path("error").asBoolean()) {
       throw StagewriteException.ofInvalidInput(
-          "Invalid SQL: %s", result.path("error_message").asText());
+          "%s: %s",
+          result.path("error_type").asText().equals("internal")
+              ? "Unsupported SQL, whose plan DuckDB cannot serialize (as for a CTE with USING KEY)"
+              : "Invalid SQL",
+          result.path("error_message").asText());
     }
     return result;
   }

@@ -242,6 +242,7 @@ class ClassifierTest {
     Invalid SQL      | SELECT missing_column FROM e
     Invalid SQL      | SELECT filename FROM e
     Invalid SQL      | SELECT file_row_number FROM e
+    Unsupported SQL  | WITH RECURSIVE c(x, d) USING KEY (x) AS (SELECT 1, 0 UNION SELECT x, d + 1 FROM c WHERE d < 2) FROM c
     parameters       | SELECT v FROM e WHERE k = ?
     rowid            | SELECT v FROM e WHERE rowid < 5
     read_text        | FROM read_text('notes.txt')
