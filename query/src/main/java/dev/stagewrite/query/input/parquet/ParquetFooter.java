@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.RangeSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -55,9 +56,10 @@ public final class ParquetFooter {
     if (sizeBytes < MAGIC_BYTES + TRAILER_BYTES) {
       throw new IOException("it has only " + sizeBytes + " bytes");
     }
-    tailOffset = Math.max(0, sizeBytes - tailBytes);
-    beforeRead.accept((int) (sizeBytes - tailOffset));
-    tail = store.readBytes(location, etag, tailOffset, (int) (sizeBytes - tailOffset));
+    int readBytes = (int) Math.min(sizeBytes, tailBytes);
+    beforeRead.accept(readBytes);
+    tail = discardPartialFooter(store.readBytes(location, etag, sizeBytes - readBytes, readBytes));
+    tailOffset = sizeBytes - tail.length;
     ByteBuffer trailer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
     int magic = trailer.getInt(tail.length - MAGIC_BYTES);
     if (magic != MAGIC) {
@@ -66,7 +68,7 @@ public final class ParquetFooter {
               ? "it is encrypted"
               : "it does not end with PAR1, so it is truncated or has another format");
     }
-    int length = trailer.getInt(tail.length - TRAILER_BYTES);
+    int length = getFooterLength(tail);
     long offset = sizeBytes - TRAILER_BYTES - length;
     if (length <= 0 || length > MAXIMUM_FOOTER_BYTES || offset < MAGIC_BYTES) {
       throw new IOException("its footer length " + length + " is invalid");
@@ -81,6 +83,17 @@ public final class ParquetFooter {
                     : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
     fields = ParquetField.listFields(metadata.getSchema());
     checkRowGroups(offset);
+  }
+
+  /** Keeps only the trailer of a footer that is read again, since that read may wait for memory. */
+  private static byte[] discardPartialFooter(byte[] tail) {
+    return getFooterLength(tail) > tail.length - TRAILER_BYTES
+        ? Arrays.copyOfRange(tail, tail.length - TRAILER_BYTES, tail.length)
+        : tail;
+  }
+
+  private static int getFooterLength(byte[] tail) {
+    return ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - TRAILER_BYTES);
   }
 
   /** Reads a footer, usually in one request. The error for a malformed one names the object. */
@@ -159,8 +172,7 @@ public final class ParquetFooter {
 
   /** Returns the number of bytes from the start of the footer to the end of the object. */
   public int getSizeBytes() {
-    return ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - TRAILER_BYTES)
-        + TRAILER_BYTES;
+    return getFooterLength(tail) + TRAILER_BYTES;
   }
 
   public FileMetaData getMetadata() {
