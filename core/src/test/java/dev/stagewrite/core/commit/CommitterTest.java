@@ -20,6 +20,7 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
@@ -40,6 +41,14 @@ import org.junit.jupiter.api.Test;
 class CommitterTest {
   private final TestTable fixture = new TestTable();
   private final List<String> requests = new ArrayList<>();
+
+  @Test
+  void onlyDataFilesBypassTheCacheOfTheStore() {
+    Job job = openJob("job", false, 1, 2);
+    TestTable.writeRow(job.startAttempt(0, "generation"), "intermediate");
+    Location dataFile = TestTable.writeRow(job.startAttempt(1, "generation"), "data").location();
+    assertThat(fixture.store.uncachedLocations).containsExactly(dataFile);
+  }
 
   @Test
   void countsIdenticalBatchesTwiceAndReplaysOnce() {

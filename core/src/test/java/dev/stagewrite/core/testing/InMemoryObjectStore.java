@@ -19,11 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store in memory. As on S3, an ETag is a function of the content. */
 public final class InMemoryObjectStore implements ObjectStore {
+  public final Set<Location> uncachedLocations = ConcurrentHashMap.newKeySet();
   private static final int PAGE_SIZE = 1000;
   private final NavigableMap<Location, StoredObject> objects = new ConcurrentSkipListMap<>();
 
@@ -61,6 +64,9 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public Optional<String> putObject(Location location, Payload payload, WriteCondition condition) {
+    if (payload.bypassesCache()) {
+      uncachedLocations.add(location);
+    }
     ByteBuffer content = ByteBuffer.allocate((int) payload.getSizeBytes());
     payload.getBuffers().forEach(content::put);
     StoredObject object = new StoredObject(content.array(), Digests.computeSha256(content.array()));
