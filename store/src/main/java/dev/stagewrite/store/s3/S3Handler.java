@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxException;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -171,9 +172,9 @@ final class S3Handler implements Handler<HttpServerRequest> {
             ? known
             : S3Error.INTERNAL_ERROR.createException(
                 "The request failed; the node's log has the cause");
-    if (!(cause instanceof StoreException)
-        && !response.closed()
-        && !(cause instanceof IOException && response.headWritten())) {
+    boolean isDisconnect =
+        response.headWritten() && (cause instanceof IOException || cause instanceof VertxException);
+    if (!(cause instanceof StoreException) && !response.closed() && !isDisconnect) {
       LOGGER.warn("{} {} failed: {}", http.method(), http.path(), cause.toString());
     }
     if (response.headWritten() || response.closed()) {
