@@ -1,16 +1,26 @@
 package dev.stagewrite.cli.local;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The JVM tuning of each kind of process, for the local cluster and for {@code bin/stagewrite}. */
 public final class JvmOptions {
-  /** Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). */
+  /**
+   * Less inlining shortens a store's JIT warm-up (journal/store-cpu.md). Huge pages save TLB misses
+   * between the copies of an upload (journal/store-direct-io.md).
+   */
   public static final List<String> STORE =
-      List.of(
-          "-XX:+UseParallelGC",
-          "-XX:MaxInlineLevel=3",
-          "-XX:FreqInlineSize=50",
-          "-XX:InlineSmallCode=500");
+      Stream.concat(
+              Stream.of(
+                  "-XX:+UseParallelGC",
+                  "-XX:MaxInlineLevel=3",
+                  "-XX:FreqInlineSize=50",
+                  "-XX:InlineSmallCode=500"),
+              offersHugePages() ? Stream.of("-XX:+UseTransparentHugePages") : Stream.empty())
+          .toList();
 
   /**
    * The parallel collector needs no safepoint polls in counted loops and no concurrent marking
@@ -39,4 +49,14 @@ public final class JvmOptions {
   public static final String SNAPPY_DIRECTORY_PREFIX = "-Dorg.xerial.snappy.lib.path=";
 
   private JvmOptions() {}
+
+  /** Returns whether Linux grants huge pages on request. Otherwise the JVM warns or refuses. */
+  private static boolean offersHugePages() {
+    try {
+      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[madvise]");
+    } catch (IOException e) {
+      return false;
+    }
+  }
 }

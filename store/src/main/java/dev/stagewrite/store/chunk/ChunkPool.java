@@ -20,7 +20,7 @@ public final class ChunkPool {
   /** The capacity of the chunks of small values, and of all chunks once the large ones run out. */
   public static final int SMALL_CHUNK_BYTES = 512 << 10;
 
-  static final int LARGE_CHUNK_BYTES = 2 << 20;
+  static final int LARGE_CHUNK_BYTES = 4 << 20;
 
   private static final int WINDOW_CHUNK_COUNT = 4;
   private static final int BUDGET_CHUNK_COUNT = 256;
@@ -30,10 +30,10 @@ public final class ChunkPool {
   private static final AtomicInteger IN_FLIGHT_COUNT = new AtomicInteger();
   private static final Cleaner CLEANER = Cleaner.create();
 
-  // By default, the limit of direct memory is that of the heap.
+  // The limit of the heap is the best measure of the memory that the node may use.
   private static final Semaphore LARGE_CHUNK_PERMITS =
       new Semaphore(
-          (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8) / LARGE_CHUNK_BYTES);
+          (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4) / LARGE_CHUNK_BYTES);
 
   private ChunkPool() {}
 
@@ -49,7 +49,9 @@ public final class ChunkPool {
   private static @Nullable ByteBuffer findLargeChunk() {
     ByteBuffer chunk = LARGE_CHUNKS.pollFirst();
     if (chunk == null && LARGE_CHUNK_PERMITS.tryAcquire()) {
-      chunk = allocateAligned(LARGE_CHUNK_BYTES);
+      chunk =
+          HugePages.allocateBuffer(LARGE_CHUNK_BYTES)
+              .orElseGet(() -> allocateAligned(LARGE_CHUNK_BYTES));
       CLEANER.register(chunk, LARGE_CHUNK_PERMITS::release);
     }
     return chunk;

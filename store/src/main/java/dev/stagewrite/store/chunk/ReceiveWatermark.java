@@ -17,7 +17,7 @@ final class ReceiveWatermark {
   private static final boolean IS_AT_LEAST_LINUX_5_10 =
       !System.getProperty("os.version").matches("([0-4]|5\\.\\d)\\..*");
 
-  private static final int MAXIMUM_BYTES = 1 << 20;
+  private static final int MAXIMUM_BYTES = 512 << 10;
 
   /** Covers the bytes that have left the socket, but wait for the rest of their TLS record. */
   private static final int MARGIN_BYTES = 64 << 10;

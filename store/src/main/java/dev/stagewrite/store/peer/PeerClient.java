@@ -1,5 +1,6 @@
 package dev.stagewrite.store.peer;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -7,10 +8,12 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,10 @@ public final class PeerClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int CALL_TIMEOUT_MILLIS = 10_000;
   private static final int MAXIMUM_CONNECTIONS_PER_PEER = 1024;
+
+  /** Keeps socket buffers in the CPU cache. Unlike SO_SNDBUF, it does not limit bytes in flight. */
+  private static final long UNSENT_LIMIT_BYTES = 256 << 10;
+
   private final HttpClient client;
   private final Topology topology;
   private final PeerPort port;
@@ -43,8 +50,16 @@ public final class PeerClient {
             .httpClientBuilder()
             .with(options)
             .with(new PoolOptions().setHttp1MaxSize(MAXIMUM_CONNECTIONS_PER_PEER))
-            .withConnectHandler(PeerServer::configureConnection)
+            .withConnectHandler(PeerClient::configureConnection)
             .build();
+  }
+
+  private static void configureConnection(HttpConnection connection) {
+    PeerServer.configureConnection(connection);
+    ((ConnectionBase) connection)
+        .channel()
+        .config()
+        .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES);
   }
 
   /** Sends {@code content} and returns the response body. */
