@@ -8,7 +8,7 @@ Of RocksDB, only the JNI helper of `multiGet` was read, in a copy of unknown ver
 
 | # | What the library does | Effect | Fix | Evidence |
 |---|---|---|---|---|
-| 1 | `multiGetAsList` returns null for a key whose read had an I/O error. | **404 for a stored key.** | `get` under a snapshot, which throws. The replica then reopens and another one answers. | Reproduced: with `EIO` injected into one node's reads of table files, 179 of 300 HEADs said "missing"; now 0. No test in the suite. |
+| 1 | `multiGetAsList` returns null for a key whose read had an I/O error. | **404 for a stored key.** | `get` under a snapshot, which throws. The replica then reopens and another one answers. | Reproduced: with `EIO` injected into one node's reads of table files, 179 of 300 HEADs said "missing"; now 0. `GroupStateTest` truncates a table file, and fails with `multiGetAsList`. |
 | 2 | Ratis commits any bytes. | One undecodable batch stopped its group on every node, for ever. | The leader validates a batch first. | Reproduced with a request of one byte. |
 | 3 | No directory is synced, after a new segment either. | A file system may lose a segment of acknowledged entries at a power loss. | `SegmentDirectorySync` | From reading. |
 | 4 | At a start, every loaded entry counts as flushed. | Entries that a killed process had written but not synced were acknowledged without an fsync. | The log is synced before it is opened. | From reading. |

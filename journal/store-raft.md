@@ -107,3 +107,9 @@ The floor is the client's timeout of 1.5 s for a request to the paused node. The
 The trigger also competed with the timers of Ratis, and could not follow a failed election. It is now
 `ElectionTrigger` and starts all usual elections. The timers are 3 to 4 s, so a vote may also wait
 2.8 s for its fsync instead of 0.7 to 1.1 s.
+
+## A single node's empty vote file
+
+A full disk can empty the vote file. Only replicated stores reset it, so a single node never became ready again. A reset
+alone would let the node elect itself in a term below that of its log. It now takes the steps of any replica: it adopts the
+log's term and then starts the election, which also removed its special election timeout.

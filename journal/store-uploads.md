@@ -2,6 +2,7 @@
 
 A 36 MB PUT cost 6.4 CPU s/GB over three replicas, against 3.25 for MinIO as one process. The target is half of the
 faster peer's, 1.6. **It is missed, and on these machines it is below the roofline.**
+[store-direct-io.md](store-direct-io.md) later lowered that roofline.
 
 ## Roofline
 
