@@ -50,18 +50,16 @@ final class DirectTransfer {
     executor
         .executeBlocking(
             () -> files.readNext(reader, ChunkPool.takeChunk(remainder.length())), false)
-        .onSuccess(
-            chunk ->
-                previousWrite
-                    .map(unused -> writeChunk(chunk))
-                    .onComplete(this::sendNextChunk, result::fail))
+        .onSuccess(chunk -> writeChunk(previousWrite, chunk))
         .onFailure(failure -> previousWrite.map(remainder).onComplete(result));
   }
 
-  private Future<Void> writeChunk(ByteBuffer chunk) {
-    // After a failure, the socket may still refer to the chunk.
-    return response
-        .write(ByteBuffers.wrapBytes(chunk))
-        .onSuccess(unused -> ChunkPool.releaseChunk(chunk));
+  private void writeChunk(Future<Void> previousWrite, ByteBuffer chunk) {
+    // A write fails only once the connection has discarded its buffer.
+    Future<Void> write =
+        previousWrite
+            .compose(unused -> response.write(ByteBuffers.wrapBytes(chunk)))
+            .andThen(unused -> ChunkPool.releaseChunk(chunk));
+    previousWrite.onComplete(unused -> sendNextChunk(write), result::fail);
   }
 }
