@@ -20,8 +20,8 @@ final class BatchEngine implements AutoCloseable {
   private @Nullable ResultStream query;
   private boolean hasCheckedInLists;
 
-  /** The statement that created the current view, and the file that it was bound to. */
-  private record ScanView(String sql, ScanFile file) {}
+  /** The statement that created the current view, and the columns that it was bound to. */
+  private record ScanView(String sql, ScanFile.Signature signature) {}
 
   BatchEngine(Engine engine) {
     this.engine = engine;
@@ -50,11 +50,10 @@ final class BatchEngine implements AutoCloseable {
         file,
         filters,
         () -> {
-          if (scanView == null
-              || !scanView.sql().equals(viewSql)
-              || !scanView.file().hasSameColumns(file)) {
+          ScanView view = new ScanView(viewSql, file.getSignature());
+          if (!view.equals(scanView)) {
             replaceView(viewSql);
-            scanView = new ScanView(viewSql, file);
+            scanView = view;
           }
           statements.run();
         });

@@ -45,6 +45,9 @@ public final class ScanFile {
   private long rowCount;
   private int pageCount;
 
+  /** The result columns of a scan. A view can read all files with the same ones. */
+  public record Signature(List<ScanColumn> columns, EnumColumns enumColumns) {}
+
   private ScanFile(Path path, ByteBuffer mapping) {
     this.path = path;
     this.mapping = mapping;
@@ -212,9 +215,8 @@ public final class ScanFile {
         .anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
   }
 
-  /** Returns whether a view that was created for this file can also read {@code other}. */
-  public boolean hasSameColumns(ScanFile other) {
-    return columns.equals(other.columns) && enumColumns.equals(other.enumColumns);
+  public Signature getSignature() {
+    return new Signature(columns, enumColumns);
   }
 
   Path getPath() {

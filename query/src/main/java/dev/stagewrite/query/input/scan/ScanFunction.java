@@ -8,6 +8,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.LogicalTypes;
 import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.scan.ScanFile.Signature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -37,13 +38,6 @@ public final class ScanFunction implements AutoCloseable {
 
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private @Nullable StagewriteException failure;
-
-  /** The result columns for which a query was bound. */
-  private record Signature(List<ScanColumn> columns, EnumColumns enumColumns) {
-    static Signature of(ScanFile file) {
-      return new Signature(file.getColumns(), file.getEnumColumns());
-    }
-  }
 
   /** Registers the function in {@code engine}. */
   public ScanFunction(Engine engine) {
@@ -118,7 +112,7 @@ public final class ScanFunction implements AutoCloseable {
         }
       }
       info.setCardinality(boundFile.getRowCount(), false);
-      return Signature.of(boundFile);
+      return boundFile.getSignature();
     }
 
     @Override
@@ -126,7 +120,7 @@ public final class ScanFunction implements AutoCloseable {
       return recordFailure(
           () -> {
             ScanFile scannedFile = requireNonNull(file);
-            if (!Signature.of(scannedFile).equals(info.getBindData())) {
+            if (!scannedFile.getSignature().equals(info.getBindData())) {
               throw new IllegalStateException("The query was prepared for other columns");
             }
             ScanCursor cursor = new ScanCursor(scannedFile, filters, decompressor);

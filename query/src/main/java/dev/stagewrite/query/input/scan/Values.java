@@ -5,7 +5,7 @@ import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 /**
  * The non-null values of a block, or a dictionary. A number takes one word, and a wide decimal two.
  * A string takes two in DuckDB's layout: a 4-byte length, then up to 12 bytes padded with zeros, or
- * else a 4-byte prefix and the offset of the whole string in {@link #getStringBytes}.
+ * else a 4-byte prefix and the offset of the whole string in {@link #stringBytes}.
  *
  * <p>The index {@link #getCount} stands for NULL. As a string it is empty.
  */
@@ -38,10 +38,6 @@ final class Values {
 
   int getCount() {
     return count;
-  }
-
-  byte[] getStringBytes() {
-    return stringBytes;
   }
 
   void setStringBytes(byte[] stringBytes) {
