@@ -8,14 +8,11 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FirstRankWindow;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,14 +63,20 @@ public final class BoundQuery {
    */
   public boolean usesColumnNames(String inputName) {
     List<Column> columns = requireNonNull(scannedInputs.get(inputName));
-    createTable(
-        inputName,
+    List<Column> renamedColumns =
         IntStream.range(0, columns.size())
             .mapToObj(index -> new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
-            .toList());
-    JsonNode renamedPlan = bindStatement().path("plans").path(0);
-    createTable(inputName, columns);
-    return !listStructure(plan).equals(listStructure(renamedPlan));
+            .toList();
+    return !listStructure(plan)
+        .equals(listStructure(bindWithColumns(Map.of(inputName, renamedColumns))));
+  }
+
+  /** Returns the plan for other columns of some inputs, or a missing node if it does not bind. */
+  private JsonNode bindWithColumns(Map<String, List<Column>> columnsByInput) {
+    columnsByInput.forEach(this::createTable);
+    JsonNode otherPlan = bindStatement().path("plans").path(0);
+    scannedInputs.forEach(this::createTable);
+    return otherPlan;
   }
 
   /** Returns the node types and the column indexes of a plan, without any name. */
@@ -112,61 +115,10 @@ public final class BoundQuery {
    * ENUM type with sorted labels. The result of the query is the same for any subset of them.
    */
   public Map<String, Set<String>> findEnumCandidates(Map<String, Set<String>> columnsRead) {
-    if (statement.inspectsTypes()) {
-      return Map.of();
-    }
-    // Each column first gets a label of its own, so that a type in the plan identifies its column.
-    Map<PlanColumn.Source, String> labels = new HashMap<>();
-    scannedInputs.forEach(
-        (input, columns) ->
-            columns.stream()
-                .filter(column -> column.type().equals("VARCHAR"))
-                .map(Column::name)
-                .filter(requireNonNull(columnsRead.get(input))::contains)
-                .forEach(
-                    name ->
-                        labels.put(
-                            new PlanColumn.Source(input, name), "stagewrite_" + labels.size())));
-    if (!labels.isEmpty()) {
-      JsonNode labelledPlan = bindWithEnums(labels);
-      Set<String> unsafeLabels = EnumUseChecker.findUnsafeLabels(labelledPlan);
-      labels
-          .values()
-          .removeIf(label -> labelledPlan.isMissingNode() || unsafeLabels.contains(label));
-    }
-    // As a second, independent check, the shared type must change nothing else in the plan.
-    labels.replaceAll((source, label) -> "stagewrite");
-    Map<String, Set<String>> candidates = new TreeMap<>();
-    if (!labels.isEmpty() && EnumUseChecker.eraseEnums(bindWithEnums(labels)).equals(plan)) {
-      for (PlanColumn.Source source : labels.keySet()) {
-        candidates
-            .computeIfAbsent(source.input(), input -> new TreeSet<>())
-            .add(requireNonNull(source.column()));
-      }
-    }
-    return candidates;
-  }
-
-  /**
-   * Returns the plan for inputs in which each key of {@code labels} is an ENUM of that one label.
-   * It is a missing node if the query does not bind.
-   */
-  private JsonNode bindWithEnums(Map<PlanColumn.Source, String> labels) {
-    scannedInputs.forEach(
-        (input, columns) -> {
-          List<Column> retypedColumns = new ArrayList<>();
-          for (Column column : columns) {
-            String label = labels.get(new PlanColumn.Source(input, column.name()));
-            retypedColumns.add(
-                label == null
-                    ? column
-                    : new Column(column.name(), Sql.formatEnumType(List.of(label))));
-          }
-          createTable(input, retypedColumns);
-        });
-    JsonNode enumPlan = bindStatement().path("plans").path(0);
-    scannedInputs.forEach(this::createTable);
-    return enumPlan;
+    return statement.inspectsTypes()
+        ? Map.of()
+        : new EnumCandidateFinder(plan, scannedInputs, this::bindWithColumns)
+            .findCandidates(columnsRead);
   }
 
   /** Returns the names of the inputs that the query scans. */
