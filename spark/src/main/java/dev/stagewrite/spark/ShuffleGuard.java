@@ -104,18 +104,21 @@ final class ShuffleGuard {
         || SparkEnv.get().conf().getBoolean("spark.shuffle.useOldFetchProtocol", false)) {
       return false;
     }
-    return Stream.<Function<ShuffleDependency<?, ?, ?>, LongStream>>of(
-            ShuffleGuard::listLatestTaskIds, ShuffleGuard::listEquivalentTaskIds)
-        .map(
-            listTaskIds ->
-                LongStream.concat(
-                        readers.shuffles().stream().flatMapToLong(listTaskIds),
-                        readers.hasWritingStage()
-                            ? toOpenRange(firstWriteTaskId)
-                            : LongStream.empty())
-                    .summaryStatistics())
+    return Stream.of(
+            getReaderTaskIds(readers, ShuffleGuard::listLatestTaskIds, firstWriteTaskId),
+            getReaderTaskIds(readers, ShuffleGuard::listEquivalentTaskIds, firstWriteTaskId))
         .anyMatch(
             range -> unverifiedOutputs.stream().allMatch(output -> output.isConstantIn(range)));
+  }
+
+  private static LongSummaryStatistics getReaderTaskIds(
+      Readers readers,
+      Function<ShuffleDependency<?, ?, ?>, LongStream> listMapTaskIds,
+      long firstWriteTaskId) {
+    return LongStream.concat(
+            readers.shuffles().stream().flatMapToLong(listMapTaskIds),
+            readers.hasWritingStage() ? toOpenRange(firstWriteTaskId) : LongStream.empty())
+        .summaryStatistics();
   }
 
   private static LongStream listLatestTaskIds(ShuffleDependency<?, ?, ?> shuffle) {
