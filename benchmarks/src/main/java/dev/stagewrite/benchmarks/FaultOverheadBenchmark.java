@@ -174,18 +174,18 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   private void killNodes(SyntheticCluster cluster, Fault fault) {
     LocalCluster nodes = cluster.getCluster();
     boolean killsCoordinator = fault == Fault.KILLED_COORDINATOR || fault == Fault.COMBINED;
-    List<Node> victims = new ArrayList<>();
+    List<Node> targetNodes = new ArrayList<>();
     if (killsCoordinator) {
-      victims.add(cluster.findActiveCoordinator().orElseThrow());
+      targetNodes.add(cluster.findActiveCoordinator().orElseThrow());
     }
     if (fault == Fault.KILLED_STORE || fault == Fault.COMBINED) {
-      victims.add(nodes.getNodes("store").get(killedStoreCount++ % STORE_COUNT));
+      targetNodes.add(nodes.getNodes("store").get(killedStoreCount++ % STORE_COUNT));
     }
     if (fault == Fault.KILLED_WORKER || fault == Fault.COMBINED) {
-      victims.addAll(nodes.getNodes("worker").subList(workerCount * 9 / 10, workerCount));
+      targetNodes.addAll(nodes.getNodes("worker").subList(workerCount * 9 / 10, workerCount));
     }
     List<ProcessHandle> processes =
-        victims.stream().map(node -> node.findProcess().orElseThrow()).toList();
+        targetNodes.stream().map(node -> node.findProcess().orElseThrow()).toList();
     long killedAtNanos = System.nanoTime();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
