@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The JVM tuning of each kind of process, for the local cluster and for {@code bin/stagewrite}. */
@@ -26,12 +27,16 @@ public final class JvmOptions {
    * The parallel collector needs no safepoint polls in counted loops and no concurrent marking
    * (journal/parquet-scan.md). Less inlining compiles each loop once (journal/enum-columns.md).
    */
-  public static final List<String> WORKER =
+  private static final List<String> WORKER =
       List.of("-XX:+UseParallelGC", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500");
 
   /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
-  public static final List<String> COORDINATOR =
+  private static final List<String> COORDINATOR =
       List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100");
+
+  /** The options of a node, by the command that runs it. */
+  public static final Map<String, List<String>> BY_ROLE =
+      Map.of("store", STORE, "coordinator", COORDINATOR, "worker", WORKER);
 
   /** A client that submits a job and waits has no use for the optimizing compiler. */
   public static final List<String> CLIENT = List.of("-XX:TieredStopAtLevel=1");

@@ -163,12 +163,7 @@ public final class LocalCluster implements AutoCloseable {
   private Node launchNode(Node node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
     jvmOptions.add("-Xmx" + chooseHeapMegabytes(node) + "m");
-    jvmOptions.addAll(
-        switch (node.role()) {
-          case "coordinator" -> JvmOptions.COORDINATOR;
-          case "worker" -> JvmOptions.WORKER;
-          default -> JvmOptions.STORE;
-        });
+    jvmOptions.addAll(JvmOptions.BY_ROLE.getOrDefault(node.role(), List.of()));
     ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
     return node.withPid(
         builder

@@ -24,7 +24,7 @@ import org.xerial.snappy.OSInfo;
 
 /**
  * Fills the launcher's cache directory for one build and one JDK: native libraries outside their
- * jars, class data archives, and the JVM arguments of a store, of a cluster's client and of every
+ * jars, class data archives, and the JVM arguments of each role, of a cluster's client and of every
  * other command. The file {@code arguments} is written last.
  */
 public final class StartupCache {
@@ -79,9 +79,9 @@ public final class StartupCache {
         System.err.println(
             "No class data archive was written, so commands start more slowly; see " + logFile);
       }
-      writeArguments(directory.resolve("store-arguments"), options, JvmOptions.STORE);
-      writeArguments(directory.resolve("coordinator-arguments"), options, JvmOptions.COORDINATOR);
-      writeArguments(directory.resolve("worker-arguments"), options, JvmOptions.WORKER);
+      for (Map.Entry<String, List<String>> role : JvmOptions.BY_ROLE.entrySet()) {
+        writeArguments(directory.resolve(role.getKey() + "-arguments"), options, role.getValue());
+      }
       writeArguments(directory.resolve("arguments"), options, List.of());
     }
   }
