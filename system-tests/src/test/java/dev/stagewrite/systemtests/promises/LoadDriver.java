@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
- * writers share one table, and a third has its own. A fourth, which is optional, runs jobs of the
- * large dataset. With {@code -Dstagewrite.spark-class-path}, the Spark connector races the third.
+ * writers share one table, and a third has its own. Two more, which are optional, run jobs of the
+ * large and the wide dataset. With {@code -Dstagewrite.spark-class-path}, the Spark connector races
+ * the third.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
  * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
@@ -78,7 +79,7 @@ public final class LoadDriver implements AutoCloseable {
             .sslContext(TlsSetup.createClientContext(variables))
             .build();
     for (String name :
-        hasLargeJobs ? List.of("shared", "single", "large") : List.of("shared", "single")) {
+        hasLargeJobs ? List.of("shared", "single", "large", "wide") : List.of("shared", "single")) {
       String suffix = name + "_" + seed;
       Table table = Table.at(environment, Location.parse("s3://warehouse/promises_" + suffix));
       tables.add(
@@ -87,7 +88,11 @@ public final class LoadDriver implements AutoCloseable {
               new StoredInput(
                   uploadEnvironment,
                   Location.parse("s3://warehouse/promises_input_" + suffix),
-                  name.equals("large") ? Dataset.LARGE : Dataset.SMALL),
+                  switch (name) {
+                    case "large" -> Dataset.LARGE;
+                    case "wide" -> Dataset.WIDE;
+                    default -> Dataset.SMALL;
+                  }),
               coordinator,
               history,
               new RecordingReader(
@@ -152,12 +157,14 @@ public final class LoadDriver implements AutoCloseable {
 
   private void startClients(List<URI> catalogs) {
     for (TableClients table : Stream.concat(Stream.of(tables.get(0)), tables.stream()).toList()) {
+      // The other queries divide the wide rows into files that are too small for direct I/O.
+      List<Query> queries =
+          table.getDataset() == Dataset.WIDE ? List.of(Query.PROJECTION) : List.of(Query.values());
       startLoop(
           50,
           random ->
               table.completeJob(
-                  specifyJob("job-", random, List.of(Query.values()), table.getDataset()),
-                  random.nextBoolean()));
+                  specifyJob("job-", random, queries, table.getDataset()), random.nextBoolean()));
     }
     for (TableClients table : tables) {
       startLoop(
