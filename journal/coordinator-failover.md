@@ -96,3 +96,14 @@ coordinator and one of three store nodes get SIGKILL, and only the worker is rep
 The cost is below the variation between runs. The job was sized for three minutes on a slower machine, and
 came out shorter. An 11.5 s job took 13.3 s with the same failures in one run; those 1.8 s would be 1% of three
 minutes (extrapolated). The job is bound by the workers' CPU, so the lost store capacity costs nothing here.
+
+## The combined failure in a job of three minutes
+
+`bin/benchmark fault-overhead --faults FAULT --workers 10 --batches 11600 --warm-ups 0 --runs 1`, commit `deca305`. The two jobs of
+a pair ran at the same time, on 16 cores each of an otherwise idle machine, and swapped their cores from pair to pair.
+
+| `none`, s | `combined`, s | Added | Takeover, s |
+|---|---|---|---|
+| 201.8 | 210.1 | 4.1% | 0.95 |
+| 182.7 | 185.5 | 1.6% | 1.01 |
+| 182.9 | 186.5 | 1.9% | 1.19 |

@@ -51,3 +51,20 @@ The added time is unchanged, and is a larger share of a shorter job. The lost ca
 needs ten workers and 3% about 30. The 3.5 to 5.3% reported earlier did not reproduce with the old code. With 240 batches on 12 cores
 of a loaded machine, the medians of five runs were 5.97 and 6.63 s. With ten workers there, two runs showed no cost (11.6 and 11.4 s
 against 11.3 and 10.5 s), probably because the other processes used the free core.
+
+### Longer jobs
+
+A job of 3 s is mostly fixed costs and variation. `bin/benchmark fault-overhead --faults none,slow_worker` now defaults to 16 workers
+and 25 s:
+
+| Workers, batches | Machine | No fault, s | One slow worker, s | Added to the median | Lost capacity | Batches of that worker |
+|---|---|---|---|---|---|---|
+| 8, 900 | `e1b16a3`, 10 loaded cores | 24.09; 22.54; 23.14; 22.58 | 24.51; 24.90; 23.82; 24.77 | 7.8% | 12.7% | 10 instead of 110 |
+| 16, 2,400 | `75d9439`, 32 quiet cores | 26.48; 25.21; 25.46 | 26.79; 26.06; 25.79 | 2.4% | 6.0% | 11 instead of 151 |
+| 28, 3,500 | The same | 26.19; 23.93; 24.35 | 24.92; 24.89; 23.53 | 2.2%, below the variation | 3.3% | 9 instead of 133 |
+
+Every result is below the lost capacity, with two or three duplicates for a job, so the rule stays. On one machine the other workers
+probably gain the stopped one's share of sibling threads and memory bandwidth. On separate machines, expect the lost capacity.
+
+A first series always ran the fault second in a round, and showed no cost at all with 16 and 28 workers, because the JVMs were still getting
+faster. The order is now reversed in every round.
