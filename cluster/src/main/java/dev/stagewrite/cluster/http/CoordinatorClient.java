@@ -9,6 +9,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.TlsContexts;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryExplanation;
 import java.io.IOException;
@@ -18,13 +19,7 @@ import java.net.HttpURLConnection;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +57,7 @@ public final class CoordinatorClient implements JobService {
     this.socketFactory =
         access.trustedCertificates() == null
             ? null
-            : createSocketFactory(access.trustedCertificates());
+            : TlsContexts.createContext(access.trustedCertificates()).getSocketFactory();
   }
 
   /** Returns a client for the cluster that {@link ClusterAccess#fromVariables} finds, if any. */
@@ -217,27 +210,5 @@ public final class CoordinatorClient implements JobService {
             key.jobId(),
             key.table(),
             key.jobId());
-  }
-
-  private static SSLSocketFactory createSocketFactory(Path pemFile) {
-    try (InputStream input = Files.newInputStream(pemFile)) {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
-      }
-      TrustManagerFactory trustManagers =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trustManagers.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return context.getSocketFactory();
-    } catch (IOException | GeneralSecurityException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "STAGEWRITE_TLS_CA names '" + pemFile + "', which holds no PEM certificates: " + e,
-          e);
-    }
   }
 }

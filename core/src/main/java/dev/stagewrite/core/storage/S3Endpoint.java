@@ -1,21 +1,12 @@
 package dev.stagewrite.core.storage;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Clock;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -30,10 +21,8 @@ import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
 import org.apache.hc.core5.pool.PoolReusePolicy;
-import org.apache.hc.core5.ssl.SSLContexts;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
-import org.jspecify.annotations.Nullable;
 
 /** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
@@ -56,7 +45,7 @@ final class S3Endpoint {
     TlsSocketStrategy tls =
         bucketUri.getScheme().equals("https")
             ? new DefaultClientTlsStrategy(
-                createTlsContext(settings.findTrustedCertificates(bucketUri)))
+                TlsContexts.createContext(settings.findTrustedCertificates(bucketUri)))
             : null;
     connections =
         new PoolingHttpClientConnectionManager(
@@ -76,31 +65,6 @@ final class S3Endpoint {
             .build());
     connections.setDefaultTlsConfig(TlsConfig.custom().setHandshakeTimeout(connectTimeout).build());
     client = HttpClients.createMinimal(connections);
-  }
-
-  private static SSLContext createTlsContext(@Nullable Path trustedCertificates) {
-    try {
-      if (trustedCertificates == null) {
-        return SSLContext.getDefault();
-      }
-      KeyStore trustStore = KeyStore.getInstance("PKCS12");
-      trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(
-                  new ByteArrayInputStream(Files.readAllBytes(trustedCertificates)))) {
-        trustStore.setCertificateEntry("certificate-" + trustStore.size(), certificate);
-      }
-      if (trustStore.size() == 0) {
-        throw new IOException("the file has no certificate");
-      }
-      return SSLContexts.custom().loadTrustMaterial(trustStore, null).build();
-    } catch (GeneralSecurityException | IOException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "Cannot load STAGEWRITE_TLS_CA=" + trustedCertificates + ": " + e,
-          e);
-    }
   }
 
   /** Returns an estimate that rises over several slow requests, and falls with one fast request. */

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,7 +62,7 @@ public final class LoadDriver implements AutoCloseable {
 
   /** Uploads the input, creates the tables and starts the load. */
   LoadDriver(Map<String, String> variables, Path historyFile, long seed, boolean hasLargeJobs)
-      throws IOException, SQLException, GeneralSecurityException {
+      throws IOException, SQLException {
     history = new History(historyFile);
     seeds = new Random(seed);
     Environment environment = Environment.fromVariables(variables);

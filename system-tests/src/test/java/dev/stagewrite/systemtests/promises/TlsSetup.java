@@ -4,18 +4,13 @@ import dev.stagewrite.cli.local.ClusterDescription;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.TlsContexts;
 import dev.stagewrite.core.testing.TestCertificate;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.Map;
 import java.util.TreeMap;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Turns on TLS for a local cluster, and for the clients that are not part of the product. */
 final class TlsSetup {
@@ -48,23 +43,8 @@ final class TlsSetup {
   }
 
   /** Trusts the first certificate in {@code STAGEWRITE_TLS_CA}, if that variable is set. */
-  static SSLContext createClientContext(Map<String, String> variables)
-      throws IOException, GeneralSecurityException {
+  static SSLContext createClientContext(Map<String, String> variables) {
     String authority = variables.get("STAGEWRITE_TLS_CA");
-    if (authority == null) {
-      return SSLContext.getDefault();
-    }
-    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-    trustStore.load(null, null);
-    try (InputStream content = Files.newInputStream(Path.of(authority))) {
-      trustStore.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(content));
-    }
-    TrustManagerFactory factory =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(trustStore);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, factory.getTrustManagers(), null);
-    return context;
+    return TlsContexts.createContext(authority == null ? null : Path.of(authority));
   }
 }
