@@ -57,8 +57,6 @@ public final class StoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Each Vert.x instance would create a cache directory that only an orderly exit deletes.
-    System.setProperty("vertx.disableFileCPResolving", "true");
     try (StoreNode node = startNode()) {
       LoggerFactory.getLogger(StoreCommand.class).info("Serving S3 on {}:{}", host, node.getPort());
       Thread.currentThread().join();
