@@ -13,6 +13,8 @@ import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.KeyRangePlanner.RangeBatch;
+import dev.stagewrite.query.plan.KeyStatistics.RowGroupKeys;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -130,19 +132,19 @@ final class BatchPlanner {
                     null));
   }
 
-  private Optional<List<KeyRangePlanner.RangeBatch>> planRanges(
+  private Optional<List<RangeBatch>> planRanges(
       String column, List<Integer> fileIndexes, int batchCount, long maximumBytes) {
     return KeyStatistics.readRowGroups(environment, input, column, fileIndexes)
         .flatMap(
             rowGroups ->
                 KeyRangePlanner.planRanges(column, rowGroups, batchCount, maximumBytes)
-                    .map(
-                        ranges ->
-                            isSizeAutomatic
-                                    && BatchSizer.needsSmallTail(
-                                        ranges.size(), batchSizeBytes, slotCount)
-                                ? KeyRangePlanner.splitTail(ranges, rowGroups, slotCount / 2)
-                                : ranges));
+                    .map(ranges -> shortenTail(ranges, rowGroups)));
+  }
+
+  private List<RangeBatch> shortenTail(List<RangeBatch> ranges, List<RowGroupKeys> rowGroups) {
+    return isSizeAutomatic && BatchSizer.needsSmallTail(ranges.size(), batchSizeBytes, slotCount)
+        ? KeyRangePlanner.splitTail(ranges, rowGroups, slotCount / 2)
+        : ranges;
   }
 
   private Optional<Division> divideByPartition(
