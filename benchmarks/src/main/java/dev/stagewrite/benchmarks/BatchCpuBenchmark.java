@@ -14,6 +14,7 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.output.ResultWriter;
@@ -80,7 +81,7 @@ public final class BatchCpuBenchmark implements Callable<Integer> {
       Job job = openJob(Environment.fromVariables(cluster.getVariables()), engine);
       long expectedRowCount =
           engine.query("SELECT count(*) FROM (" + sql + "\n)", row -> row.getLong(1)).get(0);
-      try (BatchRunner runner = new BatchRunner(job, Engine.getDefaultScratchRoot())) {
+      try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
         for (int run = 0; run < warmUpCount + runCount; run++) {
           int batchIndex = run;
           timeVariant(BASELINE, expectedRowCount, () -> copyResult(engine));
@@ -108,7 +109,7 @@ public final class BatchCpuBenchmark implements Callable<Integer> {
         }
       }
     } finally {
-      Engine.deleteRecursively(directory);
+      ScratchDirectory.deleteRecursively(directory);
     }
     printSummary();
     return 0;

@@ -2,6 +2,7 @@ package dev.stagewrite.benchmarks;
 
 import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.RowChecksum;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -37,7 +38,7 @@ public final class ExpectedChecksumBenchmark implements Runnable {
   }
 
   private RowChecksum computeFileChecksum(int fileIndex) {
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       Workload.createInputViews(engine, fileIndex, rowsPerFile);
       String sql = Workload.readInvoiceQuery();
       return RowChecksum.compute(engine, sql, engine.describeQuery(sql));

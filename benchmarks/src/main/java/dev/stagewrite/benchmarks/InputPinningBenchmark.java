@@ -12,6 +12,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.InputResolver;
@@ -58,7 +59,7 @@ public final class InputPinningBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       Environment environment = isParquet ? Environment.of(new LocalObjectStore()) : writeTable();
       Location location = isParquet ? writeFiles(engine) : SyntheticJob.LOCATION;
       for (int run = 0; run < runCount; run++) {

@@ -6,6 +6,7 @@ import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
@@ -45,7 +46,7 @@ public final class InputReadBenchmark implements Callable<Integer> {
 
   private final Environment environment = Environment.of(new LocalObjectStore());
   private final InputFetcher fetcher =
-      new InputFetcher(environment, Engine.getDefaultScratchRoot());
+      new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -57,7 +58,7 @@ public final class InputReadBenchmark implements Callable<Integer> {
     Location root = Location.of(dataDirectory);
     Workload.generateInputs(environment, root, 1, Workload.REFERENCE_ROWS_PER_FILE);
     String sql = Workload.readInvoiceQuery();
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       InputResolver resolver = new InputResolver(environment, engine);
       PinnedInput events =
           resolver

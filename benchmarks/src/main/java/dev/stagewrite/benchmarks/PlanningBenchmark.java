@@ -15,7 +15,7 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.plan.QueryPlanner;
 import java.io.IOException;
@@ -47,14 +47,14 @@ public final class PlanningBenchmark {
   public static void main(String[] arguments) throws IOException {
     Path directory =
         Files.createTempDirectory(
-            arguments.length > 0 ? Path.of(arguments[0]) : Engine.getDefaultScratchRoot(),
+            arguments.length > 0 ? Path.of(arguments[0]) : ScratchDirectory.getDefaultRoot(),
             "stagewrite-planning-");
     try {
       PlanningBenchmark benchmark = new PlanningBenchmark(directory);
       benchmark.measureSmallJob();
       benchmark.measureLargeInput();
     } finally {
-      Engine.deleteRecursively(directory);
+      ScratchDirectory.deleteRecursively(directory);
     }
   }
 

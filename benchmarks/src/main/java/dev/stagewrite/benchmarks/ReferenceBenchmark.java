@@ -12,7 +12,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,7 +146,7 @@ public final class ReferenceBenchmark implements Callable<Integer> {
     List<ProcessHandle> processes = ProcessHandle.current().descendants().toList();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
-    Engine.deleteRecursively(directory);
+    ScratchDirectory.deleteRecursively(directory);
   }
 
   /**

@@ -3,7 +3,7 @@ package dev.stagewrite.benchmarks;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +79,7 @@ public final class SparkDriverMemoryBenchmark implements Callable<Integer> {
             result.peakLiveHeapBytes() / 1_000_000,
             result.wallSeconds());
       } finally {
-        Engine.deleteRecursively(directory);
+        ScratchDirectory.deleteRecursively(directory);
       }
     }
     return 0;

@@ -13,7 +13,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -159,7 +159,7 @@ public final class SyntheticCluster implements AutoCloseable {
                         environment, metadata, metadata.currentSnapshot(), DataFile::location),
                     uri -> copyFile(Location.parse(uri), copies)),
             "FROM events");
-    Engine.deleteRecursively(copies);
+    ScratchDirectory.deleteRecursively(copies);
     if (!actual.equals(expectedChecksums.get(request.sql()))) {
       throw new IllegalStateException(
           "Table "
@@ -249,6 +249,6 @@ public final class SyntheticCluster implements AutoCloseable {
   @Override
   public synchronized void close() {
     cluster.close();
-    Engine.deleteRecursively(directory);
+    ScratchDirectory.deleteRecursively(directory);
   }
 }

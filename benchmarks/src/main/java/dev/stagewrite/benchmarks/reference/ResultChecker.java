@@ -3,7 +3,7 @@ package dev.stagewrite.benchmarks.reference;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,7 +89,7 @@ public final class ResultChecker {
                 + expectedChecksum);
       }
     } finally {
-      Engine.deleteRecursively(scratchDirectory);
+      ScratchDirectory.deleteRecursively(scratchDirectory);
     }
     environment
         .parallelism()

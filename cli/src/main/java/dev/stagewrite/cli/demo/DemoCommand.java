@@ -4,8 +4,8 @@ import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ public final class DemoCommand implements Callable<Integer> {
       Demo.printStep("All checks passed; stopping the cluster");
     }
     // After a failure the directory stays, for its logs.
-    Engine.deleteRecursively(directory);
+    ScratchDirectory.deleteRecursively(directory);
     output.printResult(report);
     return 0;
   }

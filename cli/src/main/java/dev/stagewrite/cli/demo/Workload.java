@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,7 +98,7 @@ public final class Workload {
     if (environment.store().headObject(location).isPresent()) {
       return;
     }
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       Path path = engine.getDirectory().resolve("generated.parquet");
       engine.execute(
           settings

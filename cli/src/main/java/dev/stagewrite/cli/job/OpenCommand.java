@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.output.ParquetImporter;
 import dev.stagewrite.query.plan.QueryPlanner;
 import java.io.IOException;
@@ -95,7 +96,7 @@ final class OpenCommand implements Callable<Integer> {
       throw StagewriteException.ofInvalidInput("--batch-count is %d; expected at least 1", count);
     }
     Schema columns;
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       columns = ParquetImporter.readSchema(engine, schemaFile);
     }
     WriteMode mode = query.getMode();

@@ -2,7 +2,7 @@ package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +47,7 @@ final class RunBatchCommand implements Runnable {
         job.applyUnlessEnded(
             openedJob -> {
               try (BatchRunner runner =
-                  new BatchRunner(openedJob, Engine.getDefaultScratchRoot())) {
+                  new BatchRunner(openedJob, ScratchDirectory.getDefaultRoot())) {
                 return StagingSummary.stageBatches(
                     openedJob,
                     firstIndex,

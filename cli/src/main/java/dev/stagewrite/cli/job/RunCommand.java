@@ -9,8 +9,8 @@ import dev.stagewrite.cluster.coordinator.InProcessCluster;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -93,7 +93,7 @@ public final class RunCommand implements Callable<Integer> {
     try (InProcessCluster cluster =
         new InProcessCluster(
             Environment.fromVariables(System.getenv()),
-            WorkerSettings.of("in-process", slotCount, Engine.getDefaultScratchRoot()))) {
+            WorkerSettings.of("in-process", slotCount, ScratchDirectory.getDefaultRoot()))) {
       runSubmission(cluster, submission);
     }
     return 0;

@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.output.ParquetImporter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class StageCommand implements Runnable {
           "Job '%s' was not opened with --batch-count, so its batches cannot be replaced with files",
           openedJob.getId());
     }
-    try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       StagingSummary summary =
           StagingSummary.stageBatches(
               openedJob, index, index, unused -> stageFiles(engine, openedJob));

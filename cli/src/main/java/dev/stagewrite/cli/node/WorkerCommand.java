@@ -8,8 +8,8 @@ import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -50,7 +50,7 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--directory",
       paramLabel = "DIRECTORY",
       description = "The parent of the scratch directory (default: the temporary directory).")
-  private Path directory = Engine.getDefaultScratchRoot();
+  private Path directory = ScratchDirectory.getDefaultRoot();
 
   @Option(
       names = "--slot-memory",

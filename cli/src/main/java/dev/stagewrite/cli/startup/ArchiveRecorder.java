@@ -4,7 +4,7 @@ import dev.stagewrite.cli.local.ClusterDescription;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.JavaProcesses;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ final class ArchiveRecorder {
           && dumpArchive(general)
           && dumpArchive(client);
     } finally {
-      Engine.deleteRecursively(root);
+      ScratchDirectory.deleteRecursively(root);
     }
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.cli.local.JvmOptions;
 import dev.stagewrite.cli.startup.ArchiveRecorder.Archive;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,7 +49,7 @@ public final class StartupCache {
       }
       System.err.println("Preparing " + directory + " (first use only)");
       try (Stream<Path> siblings = Files.list(parent)) {
-        siblings.filter(Files::isDirectory).toList().forEach(Engine::deleteRecursively);
+        siblings.filter(Files::isDirectory).toList().forEach(ScratchDirectory::deleteRecursively);
       }
       Files.createDirectories(directory);
       unpackSnappyLibrary(directory);

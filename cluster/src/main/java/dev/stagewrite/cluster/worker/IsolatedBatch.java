@@ -9,7 +9,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -101,7 +101,7 @@ final class IsolatedBatch implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
-    Engine.deleteRecursively(directory);
+    ScratchDirectory.deleteRecursively(directory);
   }
 
   /**

@@ -5,9 +5,12 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -91,7 +94,12 @@ public final class Worker
 
   /** Creates a worker without connections. */
   public Worker(Environment environment, WorkerSettings settings) {
-    scratch = new ScratchDirectory(settings.scratchRoot());
+    try {
+      scratch = new ScratchDirectory(settings.scratchRoot());
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT, String.valueOf(e.getMessage()), e.getCause());
+    }
     resources = WorkerResources.of(environment, settings, scratch.getPath());
     ThreadPools.scheduleRepeatedly(senderThread, HEARTBEAT_INTERVAL, this::sendMessage);
     ThreadPools.scheduleRepeatedly(

@@ -2,18 +2,14 @@ package dev.stagewrite.query.engine;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -21,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 
@@ -42,8 +37,7 @@ public final class Engine implements AutoCloseable {
    */
   private static final String SINGLE_THREAD_SETTINGS = "SET max_streaming_buffer_size = '1KB'; ";
 
-  private final ScratchSpace scratchSpace;
-  private final Path directory;
+  private final ScratchDirectory scratch;
   private final DuckDBConnection connection;
   private volatile boolean isCancelled;
   private boolean isClosed;
@@ -63,18 +57,18 @@ public final class Engine implements AutoCloseable {
   /** Starts an instance with a new scratch directory. */
   public Engine(EngineSettings settings) {
     NativeLibraries.loadLibraries();
-    scratchSpace = ScratchSpace.open(settings.scratchRoot());
+    scratch = new ScratchDirectory(settings.scratchRoot());
+    Path directory = scratch.getPath();
     try {
-      directory = scratchSpace.createDirectory();
       connection =
           (DuckDBConnection)
               new DuckDBDriver().connect("jdbc:duckdb:", createProperties(settings, directory));
-    } catch (IOException | SQLException e) {
-      scratchSpace.close();
+    } catch (SQLException e) {
+      scratch.close();
       throw new StagewriteException(
           ErrorCode.FAILURE, "Cannot start DuckDB in " + settings.scratchRoot() + ": " + e, e);
     }
-    List<Path> allowedDirectories = new ArrayList<>(scratchSpace.listInputDirectories());
+    List<Path> allowedDirectories = new ArrayList<>(scratch.getSpace().listInputDirectories());
     allowedDirectories.add(directory);
     long spillLimitBytes =
         Objects.requireNonNullElse(
@@ -113,14 +107,9 @@ public final class Engine implements AutoCloseable {
     return properties;
   }
 
-  /** Returns the default parent of scratch directories. */
-  public static Path getDefaultScratchRoot() {
-    return Path.of(System.getProperty("java.io.tmpdir"));
-  }
-
   /** Returns this engine's own directory, which SQL can read and write. */
   public Path getDirectory() {
-    return directory;
+    return scratch.getPath();
   }
 
   /** Returns the connection. Convert its errors with {@link #toException}. */
@@ -206,17 +195,6 @@ public final class Engine implements AutoCloseable {
     INTERRUPT_EXECUTOR.execute(this::interruptUntilClosed);
   }
 
-  /** Deletes a file or a directory tree, if it exists. */
-  public static void deleteRecursively(Path root) {
-    try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   @Override
   public void close() {
     synchronized (this) {
@@ -225,9 +203,8 @@ public final class Engine implements AutoCloseable {
       }
       isClosed = true;
     }
-    try (scratchSpace) {
+    try (scratch) {
       connection.close();
-      deleteRecursively(directory);
     } catch (SQLException e) {
       throw toException(e);
     }

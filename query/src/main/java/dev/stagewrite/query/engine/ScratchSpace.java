@@ -80,10 +80,14 @@ public final class ScratchSpace implements AutoCloseable {
         space.referenceCount++;
         return space;
       } catch (IOException e) {
-        throw new StagewriteException(
-            ErrorCode.FAILURE, "Cannot create a scratch directory in " + root + ": " + e, e);
+        throw createFailure(root, e);
       }
     }
+  }
+
+  static StagewriteException createFailure(Path root, IOException cause) {
+    return new StagewriteException(
+        ErrorCode.FAILURE, "Cannot create a scratch directory in " + root + ": " + cause, cause);
   }
 
   /** Returns the root of the memory file system, if this machine has a writable one. */
@@ -114,8 +118,8 @@ public final class ScratchSpace implements AutoCloseable {
   }
 
   /** Creates a new empty directory. */
-  public Path createDirectory() throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(directory), "engine-");
+  Path createDirectory() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(directory), "directory-");
   }
 
   /** Creates a new empty file that every engine on this root can read. */
@@ -184,7 +188,7 @@ public final class ScratchSpace implements AutoCloseable {
   }
 
   private static void deleteDirectory(Path directory) throws IOException {
-    Engine.deleteRecursively(directory);
+    ScratchDirectory.deleteRecursively(directory);
     Files.deleteIfExists(getLockPath(directory));
   }
 

@@ -5,15 +5,12 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -57,25 +54,19 @@ public final class BucketFetcher {
    */
   public FetchedInput fetchBucket(Exchange exchange, int bucket, Runnable checkCancellation) {
     List<List<Segments.Range>> rangesByObject = mapIndex.findRanges(bucket);
-    try (ScratchSpace scratchSpace = ScratchSpace.open(scratchRoot)) {
-      Path directory = scratchSpace.createDirectory();
-      try {
-        List<List<InputFile>> files =
-            environment
-                .parallelism()
-                .limitTo(REQUEST_CONCURRENCY)
-                .map(
-                    rangesByObject,
-                    ranges -> {
-                      checkCancellation.run();
-                      return SegmentDownload.fetchSegments(environment.store(), ranges, directory);
-                    });
-        return assembleSegments(exchange, files.stream().flatMap(List::stream).toList());
-      } finally {
-        Engine.deleteRecursively(directory);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    try (ScratchDirectory scratch = new ScratchDirectory(scratchRoot)) {
+      Path directory = scratch.getPath();
+      List<List<InputFile>> files =
+          environment
+              .parallelism()
+              .limitTo(REQUEST_CONCURRENCY)
+              .map(
+                  rangesByObject,
+                  ranges -> {
+                    checkCancellation.run();
+                    return SegmentDownload.fetchSegments(environment.store(), ranges, directory);
+                  });
+      return assembleSegments(exchange, files.stream().flatMap(List::stream).toList());
     }
   }
 

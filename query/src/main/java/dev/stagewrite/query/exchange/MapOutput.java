@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter;
@@ -110,7 +111,7 @@ public final class MapOutput implements AutoCloseable {
         SegmentSpool.deleteMappedFile(file.path());
       }
     } finally {
-      Engine.deleteRecursively(directory);
+      ScratchDirectory.deleteRecursively(directory);
     }
   }
 

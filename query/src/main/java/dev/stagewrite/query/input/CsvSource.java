@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.csv.CsvParser;
 import java.io.IOException;
@@ -84,8 +85,8 @@ public final class CsvSource implements InputSource {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
-      Engine.deleteRecursively(path);
-      Engine.deleteRecursively(copyPath);
+      ScratchDirectory.deleteRecursively(path);
+      ScratchDirectory.deleteRecursively(copyPath);
     }
   }
 

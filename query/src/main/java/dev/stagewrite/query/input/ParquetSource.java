@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetField;
@@ -171,7 +172,7 @@ final class ParquetSource implements InputSource {
     } catch (StagewriteException e) {
       throw ParquetFooter.createCorruptException(file.file().location(), e);
     } finally {
-      Engine.deleteRecursively(path);
+      ScratchDirectory.deleteRecursively(path);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
@@ -52,7 +53,7 @@ final class FileVerifier {
   RowChecksum verifyFiles(Engine engine, List<InputFile> files) {
     PinnedInput input = PinnedInput.ofIceberg("t", schema, files);
     try (FetchedInput fetched =
-        new InputFetcher(environment, Engine.getDefaultScratchRoot())
+        new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
             .fetchInput(input, input.listColumnNames(), this::verifyFile)) {
       try {
         return RowChecksum.compute(engine, fetched.getSelectSql(), input.columns());

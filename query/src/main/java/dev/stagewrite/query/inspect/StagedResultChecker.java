@@ -9,6 +9,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class StagedResultChecker {
             .toList();
     TableQuery query = new TableQuery(job.getTable().getEnvironment());
     try (Engine engine =
-        plan.session().openEngine(EngineSettings.ofAllCores(Engine.getDefaultScratchRoot()))) {
+        plan.session().openEngine(EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()))) {
       for (String check : plan.checks()) {
         QueryResult result =
             query.queryFiles(

@@ -7,6 +7,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.InputFetcher;
@@ -58,7 +59,7 @@ public final class TableQuery {
                 head.metadata(),
                 head.getSnapshot(version))
             .pinInput(List.of());
-    try (Engine engine = new Engine(EngineSettings.ofAllCores(Engine.getDefaultScratchRoot()))) {
+    try (Engine engine = new Engine(EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()))) {
       return queryFiles(engine, table, input, sql, rowLimit);
     }
   }
@@ -107,7 +108,7 @@ public final class TableQuery {
       String sql,
       int rowLimit) {
     try (FetchedInput fetched =
-        new InputFetcher(environment, Engine.getDefaultScratchRoot())
+        new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
             .fetchInput(input, columnNames)) {
       try {
         fetched.attachView(engine, table.getName());

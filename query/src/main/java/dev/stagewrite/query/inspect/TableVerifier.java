@@ -15,6 +15,7 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.InputFetcher;
@@ -131,12 +132,12 @@ public final class TableVerifier {
     QueryPlan plan = QueryPlan.of(job);
     InputFetcher fetcher =
         new InputFetcher(
-            job.getTable().getEnvironment(), Engine.getDefaultScratchRoot(), job::getAttachment);
+            job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot(), job::getAttachment);
     List<FetchedInput> inputs = new ArrayList<>();
     try (Engine engine =
         plan.session()
             .openEngine(
-                Engine.getDefaultScratchRoot(), Runtime.getRuntime().availableProcessors())) {
+                ScratchDirectory.getDefaultRoot(), Runtime.getRuntime().availableProcessors())) {
       for (PinnedInput input : plan.readInputs(job)) {
         // All columns, so that the result does not depend on the planner's analysis of those that
         // are read.
@@ -226,7 +227,7 @@ public final class TableVerifier {
                 ? 0
                 : Math.min(groups.size(), Runtime.getRuntime().availableProcessors()),
             slot -> {
-              try (Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1)) {
+              try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
                 for (List<InputFile> group = groups.poll(); group != null; group = groups.poll()) {
                   total.accumulateAndGet(verifier.verifyFiles(engine, group), RowChecksum::addRows);
                 }

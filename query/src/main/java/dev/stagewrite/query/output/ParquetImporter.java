@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,7 +90,7 @@ public final class ParquetImporter {
               + StagewriteException.describeFailure(e).replace(copy.toString(), file.toString()),
           e);
     } finally {
-      Engine.deleteRecursively(copy);
+      ScratchDirectory.deleteRecursively(copy);
     }
   }
 

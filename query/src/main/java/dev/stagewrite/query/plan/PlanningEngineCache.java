@@ -1,6 +1,7 @@
 package dev.stagewrite.query.plan;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ public final class PlanningEngineCache implements AutoCloseable {
 
   /** Planning writes only small files, so a full disk need not fail every job of a cluster. */
   static Path chooseScratchRoot() {
-    return ScratchSpace.chooseRoot(Engine.getDefaultScratchRoot(), REQUIRED_SCRATCH_BYTES);
+    return ScratchSpace.chooseRoot(ScratchDirectory.getDefaultRoot(), REQUIRED_SCRATCH_BYTES);
   }
 
   /** Returns a cache that keeps no engine, and need not be closed. */

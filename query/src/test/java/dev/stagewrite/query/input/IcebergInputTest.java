@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -63,7 +63,7 @@ class IcebergInputTest extends IcebergTestBase {
     appendFile("2.parquet", "day=2027-01-02", FIELD_IDS);
     table.updateSpec().removeField("day").addField("name").commit();
     appendFile("3.parquet", "name=a", FIELD_IDS);
-    Engine.deleteRecursively(fixture.root.resolve("table/data"));
+    ScratchDirectory.deleteRecursively(fixture.root.resolve("table/data"));
     InputSource source = exportTable();
     assertThat(source.getPartitionColumns()).isEmpty();
     assertThat(source.pinInput(List.of(createFilter("day", "GT", "2027-01-01"))).files())

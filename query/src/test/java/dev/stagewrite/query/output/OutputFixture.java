@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,7 @@ import org.apache.iceberg.PartitionSpec;
  * An engine, and helpers that encode a query and read the files back with DuckDB's Parquet reader.
  */
 final class OutputFixture implements AutoCloseable {
-  final Engine engine = new Engine(Engine.getDefaultScratchRoot(), 1);
+  final Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);
   private int fileCount;
 
   PartitionSpec.Builder startSpec(String sql) {

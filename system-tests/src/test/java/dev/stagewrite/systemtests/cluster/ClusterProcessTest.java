@@ -194,13 +194,15 @@ class ClusterProcessTest {
         .isEqualTo(LongStream.range(0, FILE_COUNT).boxed().toList());
     drainedWorker.findProcess().ifPresent(process -> process.onExit().join());
     assertThat(Path.of(drainedWorker.dataDirectory()))
-        .isDirectoryNotContaining("glob:**/stagewrite-worker-*");
+        .isDirectoryNotContaining("glob:**/stagewrite-scratch-*");
     cluster.startMissingNodes();
     try (Stream<Path> entries =
         Files.list(Path.of(cluster.getNodes("worker").get(0).dataDirectory()))) {
       assertThat(
               entries.filter(
-                  path -> path.getFileName().toString().startsWith("stagewrite-worker-")))
+                  path ->
+                      Files.isDirectory(path)
+                          && path.getFileName().toString().startsWith("stagewrite-scratch-")))
           .as("scratch directories after a restart")
           .hasSize(1);
     }

@@ -13,7 +13,7 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
@@ -97,7 +97,7 @@ class CompatibilityTest {
 
       Job job = Job.load(table, "unfinished");
       assertThat(job.findFragment(0, null)).isPresent();
-      try (BatchRunner runner = new BatchRunner(job, Engine.getDefaultScratchRoot())) {
+      try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
         runner.runBatch(1, () -> {});
       }
       assertThat(new Committer(job).commitJob().version()).isEqualTo(3);
