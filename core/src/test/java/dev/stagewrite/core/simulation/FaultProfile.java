@@ -15,7 +15,7 @@ record FaultProfile(
     double staleListing) {
   static final FaultProfile NONE = new FaultProfile(0, 0, 0, 0, 0, 0);
 
-  static FaultProfile draw(RandomGenerator random) {
+  static FaultProfile generateProfile(RandomGenerator random) {
     return new FaultProfile(
         drawRate(random, 0.1),
         drawRate(random, 0.02),

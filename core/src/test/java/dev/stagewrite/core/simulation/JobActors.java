@@ -168,7 +168,7 @@ record JobActors(World world, String jobId, WriteMode mode) {
       }
     }
     Long publishedVersion = world.model().getPublishedVersions().get(jobId);
-    TableModel.require(
+    TableModel.checkInvariant(
         Objects.equals(reportedVersion, publishedVersion),
         "P3: job %s was reported as version %s, but its published version is %s",
         jobId,

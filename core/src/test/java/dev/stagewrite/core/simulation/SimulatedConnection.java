@@ -43,19 +43,20 @@ final class SimulatedConnection extends InterceptingObjectStore {
         location.getName().equals("state") || location.getName().equals("version-hint.text")
             ? CRITICAL_OBJECT_FACTOR
             : 1;
-    hasCrashed |= occurs(faults.crash() * factor);
+    hasCrashed |= shouldInject(faults.crash() * factor);
     if (hasCrashed) {
       throw new Scheduler.Crash();
     }
     world
         .scheduler()
-        .pause(1 + random.nextInt(occurs(faults.longPause() * factor) ? LONG_PAUSE_MILLIS : 10));
+        .pause(
+            1 + random.nextInt(shouldInject(faults.longPause() * factor) ? LONG_PAUSE_MILLIS : 10));
     String description = actorName + " " + operation + " " + location;
-    if (occurs(faults.refusal())) {
+    if (shouldInject(faults.refusal())) {
       throw reportFault(description, "refused");
     }
     boolean isWrite = operation == Operation.PUT || operation == Operation.DELETE;
-    if (isWrite && occurs(faults.lateWrite())) {
+    if (isWrite && shouldInject(faults.lateWrite())) {
       world
           .scheduler()
           .startActor(
@@ -64,7 +65,7 @@ final class SimulatedConnection extends InterceptingObjectStore {
       throw reportFault(description, "delayed");
     }
     T result = applyRequest(description, request);
-    if (isWrite && occurs(faults.lostResponse())) {
+    if (isWrite && shouldInject(faults.lostResponse())) {
       throw reportFault(description, "response lost");
     }
     return result;
@@ -75,11 +76,11 @@ final class SimulatedConnection extends InterceptingObjectStore {
    */
   @Override
   public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
-    if (occurs(faults.staleListing() / 4)) {
+    if (shouldInject(faults.staleListing() / 4)) {
       return new ListPage(List.of(), List.of(), token == null ? prefix + "/" : token);
     }
     ListPage page = super.listPage(prefix, depth, token);
-    if (!occurs(faults.staleListing())) {
+    if (!shouldInject(faults.staleListing())) {
       return page;
     }
     ListPage stalePage = world.store().getDeletedObjects().listPage(prefix, depth, token);
@@ -113,7 +114,7 @@ final class SimulatedConnection extends InterceptingObjectStore {
     return new StagewriteException(ErrorCode.STORE_UNAVAILABLE, fault, null);
   }
 
-  private boolean occurs(double probability) {
+  private boolean shouldInject(double probability) {
     return random.nextDouble() < probability;
   }
 }

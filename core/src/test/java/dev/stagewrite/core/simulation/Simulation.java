@@ -23,7 +23,7 @@ final class Simulation {
   Simulation(long seed) {
     this.seed = seed;
     this.world = World.create(seed);
-    this.faults = FaultProfile.draw(world.random());
+    this.faults = FaultProfile.generateProfile(world.random());
     this.startWindowMillis = 100 << world.random().nextInt(7);
   }
 

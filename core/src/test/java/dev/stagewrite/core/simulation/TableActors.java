@@ -44,7 +44,7 @@ record TableActors(World world) {
     int firstIndex = visibleVersions.size() - 1;
     TableHead head = table.findHead().orElse(null);
     long version = head == null ? 0 : head.getCurrentVersion();
-    TableModel.require(
+    TableModel.checkInvariant(
         visibleVersions.subList(firstIndex, visibleVersions.size()).contains(version),
         "P1: a reader saw version %d, which was not current during its read",
         version);
@@ -59,13 +59,13 @@ record TableActors(World world) {
               head.metadata().currentSnapshot(),
               file -> Location.parse(file.location()));
       files.forEach(table.getStore()::readObject);
-      TableModel.require(
+      TableModel.checkInvariant(
           new HashSet<>(files).equals(world.model().getFilesOfVersion(version)),
           "P1: a reader of version %d saw %s",
           version,
           files);
     } catch (StagewriteException e) {
-      TableModel.require(
+      TableModel.checkInvariant(
           e.getCode() == ErrorCode.STORE_UNAVAILABLE || !world.model().isRetained(version),
           "P6: retained version %d is unreadable: %s",
           version,

@@ -114,22 +114,22 @@ final class TableModel {
   }
 
   void checkDelete(Location location) {
-    require(
+    checkInvariant(
         !referencedObjects.contains(location),
         "P6: %s was deleted while a retained version references it",
         location);
-    require(
+    checkInvariant(
         !location.getName().equals("state") && !location.equals(table.getLayout().getPointer()),
         "%s must never be deleted",
         location);
     states.forEach(
         (jobId, state) -> {
-          require(
+          checkInvariant(
               state.hasEnded() || !location.uri().contains("/" + jobId + "/"),
               "P6: %s was deleted while its job is %s",
               location,
               state.status());
-          require(
+          checkInvariant(
               state.intent() == null
                   || !Objects.equals(
                       state.intent().baseEtag(), head == null ? null : head.pointerEtag())
@@ -165,7 +165,7 @@ final class TableModel {
                 || head.metadata().previousFiles().stream()
                     .anyMatch(entry -> entry.file().equals(location.uri()));
       }
-      require(isKept, "%s is unreferenced and was not collected", location);
+      checkInvariant(isKept, "%s is unreferenced and was not collected", location);
     }
   }
 
@@ -175,16 +175,17 @@ final class TableModel {
     if (previous == null) {
       plans.put(jobId, Job.load(table, jobId, state).getPlan());
     } else {
-      require(
+      checkInvariant(
           !previous.hasEnded(),
           "P3: job %s left its final state %s for %s",
           jobId,
           previous.status(),
           state.status());
-      require(previous.planId().equals(state.planId()), "P5: job %s changed its plan", jobId);
+      checkInvariant(
+          previous.planId().equals(state.planId()), "P5: job %s changed its plan", jobId);
     }
     Long recordedVersion = state.result() == null ? null : state.result().version();
-    require(
+    checkInvariant(
         Objects.equals(recordedVersion, publishedVersions.get(jobId)),
         "P3: job %s became %s with version %s, but its published version is %s",
         jobId,
@@ -196,7 +197,7 @@ final class TableModel {
   private void checkPointerUpdate() {
     TableHead previous = head;
     head = table.loadHead();
-    require(
+    checkInvariant(
         head.getNumber() == (previous == null ? 1 : previous.getNumber() + 1),
         "P4: pointer %s does not follow its predecessor",
         head.pointerValue());
@@ -210,7 +211,7 @@ final class TableModel {
     }
     references.forEach(
         location ->
-            require(
+            checkInvariant(
                 objects.headObject(location).isPresent(),
                 "P6: pointer %s references %s, which does not exist",
                 head.pointerValue(),
@@ -222,7 +223,7 @@ final class TableModel {
           .refs()
           .forEach(
               (name, reference) ->
-                  require(
+                  checkInvariant(
                       !head.metadata().refs().containsKey(name)
                           || !reference.equals(head.metadata().refs().get(name))
                           || head.metadata().snapshot(reference.snapshotId()) != null,
@@ -235,20 +236,20 @@ final class TableModel {
   private void checkNewVersion(Snapshot snapshot, long previousVersion) {
     String jobId = snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
     long version = snapshot.sequenceNumber();
-    require(
+    checkInvariant(
         publishedVersions.putIfAbsent(jobId, version) == null
             && !filesOfVersion.containsKey(version),
         "P2: job %s or version %d was published twice",
         jobId,
         version);
-    require(
+    checkInvariant(
         states.get(jobId).status() != JobState.Status.ABORTED,
         "P3: aborted job %s was published",
         jobId);
     JobPlan plan = plans.get(jobId);
     Set<Location> expectedFiles = new HashSet<>();
     for (int index = 0; index < plan.batchCount(); index++) {
-      require(
+      checkInvariant(
           firstStagedFiles.containsKey(jobId + "/" + index),
           "P5: job %s was published without batch %d",
           jobId,
@@ -267,7 +268,7 @@ final class TableModel {
     Function<Long, Set<Location>> getReplacedFiles =
         base -> filesOfVersion.get(base).stream().filter(isReplaced).collect(Collectors.toSet());
     allowBaseVersion(jobId, plan.baseVersion());
-    require(
+    checkInvariant(
         allowedBaseVersions.get(jobId).stream()
             .anyMatch(
                 base ->
@@ -301,7 +302,7 @@ final class TableModel {
     } catch (StagewriteException e) {
       throw new AssertionError("P1: version " + version + " is unreadable: " + e.getMessage(), e);
     }
-    require(
+    checkInvariant(
         actualFiles.size() == expectedFiles.size()
             && expectedFiles.equals(new HashSet<>(actualFiles)),
         "P2: version %d of job %s has files %s; expected %s",
@@ -314,7 +315,7 @@ final class TableModel {
     referencesOfSnapshot.put(snapshot.snapshotId(), references);
   }
 
-  static void require(boolean condition, String format, @Nullable Object... arguments) {
+  static void checkInvariant(boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new AssertionError(String.format(format, arguments));
     }
