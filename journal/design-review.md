@@ -17,9 +17,46 @@ A scan behind an RDD or a checkpoint is not in the plan, and still needs the opt
 
 A Spark append without `job-id` is a new append each time, as with every other Spark format, so a scheduler that repeats a successful
 application appends twice. `run` requires the id. Requiring it in Spark would break released programs that follow the docs.
+That decision was later reversed; see [spark-connector.md](spark-connector.md#appends-need-a-job-id).
 
 ## Two Parquet writers
 
 `spark/parquet` looked like a copy of `query/output`, and is not. It fills pages from Spark's rows and leaves levels, dictionaries, headers
 and the footer to parquet-java. `query/output` encodes DuckDB's vectors in DuckDB's own string layout. They share the
 partition transforms, in `core`. Each omits the bounds of a column with NaN itself.
+
+## Logic that was written twice
+
+A search for repeated lines found nothing to merge in the product. The real copies differed in their text. A search for the JDK calls
+that a project needs once, such as `tryLock` and `CertificateFactory`, found the first two.
+
+| Logic | Copies | Now |
+|---|---|---|
+| A lock marks a scratch directory as used, and the next process deletes unlocked ones | The worker and `ScratchSpace`, with different protocols | `ScratchSpace`, behind one `ScratchDirectory` for workers, engines and reducers |
+| A TLS context from `STAGEWRITE_TLS_CA` | The S3 client, the coordinator's client and a test. Only the first refused an empty file | `TlsContexts` |
+| Whether two files give a scan the same columns | The view cache and the scan function | `ScanFile.Signature` |
+| Binding a query against other columns | The CSV header check and the search for ENUM columns | One method of `BoundQuery`; the search is `EnumCandidateFinder` |
+| The JVM options of each role | The local cluster and the startup cache | `JvmOptions.BY_ROLE` |
+
+A `stagewrite-worker-*` directory that a killed worker of an earlier build left is no longer deleted automatically.
+
+Kept:
+
+| Code | Why |
+|---|---|
+| Two probe loops in `ValueDictionary` | They are the encoder's hot loops |
+| The token check and the name of the cache header, in `store` and in its clients | `store` depends on no other module |
+| `NativeLibraries` reads `/proc/self/maps`, and `HugePages` calls `mmap` through JNA | See [start-up.md](start-up.md) and [store-direct-io.md](store-direct-io.md). With the reflection on DuckDB's driver, check them first after an upgrade |
+
+## The manual against the product
+
+On a fresh clone, the README's commands other than `bin/test` ran as written. So did the examples for staged files, maintenance, the
+Python readers, boto3 and fault injection. Every link, test name, option and listed metric exists. These statements were wrong:
+
+| Page | Statement | Behaviour |
+|---|---|---|
+| `outputs.md` | A result's columns match the table's in any case | An append of `ID` to `id` is refused. Only `job stage` ignores case |
+| `cli.md` | A second `job stage` with another row count is refused | After the commit it reports the version and exits with 0 |
+| `guarantees.md` | `SparkContractTest` checks shuffles, given checksums | `ShuffleRecomputationTest` does, also without them |
+
+No default was found that gives a wrong result. The remaining risk is a constant `job-id` for different appends: all but the first are skipped.
