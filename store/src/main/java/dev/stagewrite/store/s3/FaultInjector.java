@@ -124,11 +124,13 @@ final class FaultInjector {
             });
   }
 
-  /** Returns whether an entry is too recent to be listed. */
+  /**
+   * Returns whether an entry is too recent to be listed. Its {@code modifiedAtMillis} may come from
+   * a node whose clock is hours ahead, which must not hide it for those hours.
+   */
   boolean isHidden(Entry entry) {
     int stalenessMillis = settings.listingStalenessMillis();
-    return stalenessMillis > 0
-        && System.currentTimeMillis() - entry.modifiedAtMillis() < stalenessMillis;
+    return Math.abs(System.currentTimeMillis() - entry.modifiedAtMillis()) < stalenessMillis;
   }
 
   private boolean drawEvent(double rate) {

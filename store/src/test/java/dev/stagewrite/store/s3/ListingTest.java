@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.KeyValueStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,5 +119,15 @@ class ListingTest extends ServerFixture {
         .hasValue("3600000");
     setFaults("{}");
     assertThat(listNames("", "", 10)).containsExactly("new");
+  }
+
+  @Test
+  void listsKeyFromNodeWhoseClockIsAheadWhileStale() throws Exception {
+    String key = Keys.formatObjectKey(BUCKET, "future");
+    long modifiedAtMillis = System.currentTimeMillis() + Duration.ofHours(5).toMillis();
+    backend.entries.put(
+        key, new KeyValueStore.Entry(key, 0, "\"0\"", modifiedAtMillis, Map.of(), new byte[0]));
+    setFaults("{\"listingStalenessMillis\":200}");
+    assertThat(listNames("", "", 10)).containsExactly("future");
   }
 }
