@@ -47,6 +47,10 @@ larger reservation, so they were outside the budget. Footers that grow from 10 K
 
 The Java zstd decoder and the raw frames were removed before they were checked.
 
+The store's four setups were repeated with huge pages, at `df9e328`: 8,668 operations and the same damage. At `808885a`, 1,431 further
+random queries, the written queries, the labels, the Python readers and the demo were repeated. A job that was killed in its map
+stage resumed, and left no scratch file. None of this found a defect.
+
 ## Not fixed
 
 - DuckDB's optimizer failed with an internal error on 2 of the random queries, both with an `ASOF` join. They are refused at submit.
