@@ -83,6 +83,18 @@ Three nodes of that build lost power together twice, under six streams of uncach
 objects were intact. Also checked outside the suite: ramfs, which refuses `O_DIRECT`; tmpfs; an ext4 disk that filled during an
 upload (507, and no file left); and abandoned downloads (no file left open).
 
+## Beside the peers
+
+`bin/benchmark store --seconds 3` with `afe617a` on the idle machine; the median and range of three runs, in CPU s/GB:
+
+| Options | PUT | Four MinIO processes | Ratio | GET |
+|---|---|---|---|---|
+| Default | 2.71 (2.50 to 2.84) | 5.14 (4.95 to 5.64) | 0.53 | 0.65 (0.57 to 0.68) |
+| `--jit-seconds 150` | 2.56 (2.47 to 3.24) | 5.36 (5.08 to 5.60) | 0.48 | 0.66 (0.59 to 0.75) |
+| `--cache keep` | 3.87 (3.85 to 3.96) | | | 0.48 (0.45 to 0.51) |
+
+**The default command misses the target of 0.5.** The longer warm-up meets it, but by less than the noise.
+
 ## What remains
 
 `perf` on a busy machine, with all variants together:
