@@ -2,7 +2,9 @@ package dev.stagewrite.cluster.scheduling;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Tells a batch that fails from a worker that fails, within one job. */
 final class FailureTracker {
@@ -15,6 +17,7 @@ final class FailureTracker {
   private static final long INITIAL_BACKOFF_NANOS = 10_000_000;
   private static final int MAXIMUM_BACKOFF_EXPONENT = 10;
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
+  private final Map<Integer, Set<String>> failedWorkerNames = new HashMap<>();
   private final Map<Integer, Integer> crashScores = new HashMap<>();
 
   /** The workers whose latest attempt failed. */
@@ -27,6 +30,18 @@ final class FailureTracker {
   /** Counts a failure against a batch, and returns whether it has reached the limit. */
   boolean addBatchFailure(int batchIndex) {
     return failureCounts.merge(batchIndex, 1, Integer::sum) >= FAILURE_LIMIT;
+  }
+
+  /**
+   * Records that a batch failed on {@code worker}, and returns whether that counts against the
+   * batch. A repetition does not while a healthy one of {@code workers} has not tried the batch: a
+   * worker with a nearly full disk stages small batches, and so keeps ending its own backoff.
+   */
+  boolean addFailedAttempt(
+      int batchIndex, WorkerSession worker, Collection<WorkerSession> workers) {
+    Set<String> names = failedWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>());
+    return names.add(worker.name)
+        || workers.stream().noneMatch(other -> isHealthy(other) && !names.contains(other.name));
   }
 
   void addWorkerFailure(WorkerSession worker, long nowNanos) {
@@ -46,6 +61,7 @@ final class FailureTracker {
 
   void forgetBatch(int batchIndex) {
     crashScores.remove(batchIndex);
+    failedWorkerNames.remove(batchIndex);
   }
 
   void forgetWorker(WorkerSession worker) {
@@ -54,10 +70,11 @@ final class FailureTracker {
 
   /** Notes whether any of {@code workers} could take over from the failing ones. */
   void updateHealth(Collection<WorkerSession> workers) {
-    hasHealthyWorker =
-        backoffs.isEmpty()
-            || workers.stream()
-                .anyMatch(worker -> worker.isAvailable() && !backoffs.containsKey(worker));
+    hasHealthyWorker = backoffs.isEmpty() || workers.stream().anyMatch(this::isHealthy);
+  }
+
+  private boolean isHealthy(WorkerSession worker) {
+    return worker.isAvailable() && !backoffs.containsKey(worker);
   }
 
   /**

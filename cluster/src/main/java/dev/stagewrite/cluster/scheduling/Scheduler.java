@@ -125,7 +125,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     if (failure != null) {
       synchronized (this) {
         job.markMissing(batchIndex);
-        countFailure(job, batchIndex, failure, "the coordinator");
+        countFailure(job, batchIndex, failure, null);
       }
     }
   }
@@ -323,7 +323,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         delivery.worker.failureCount++;
         job.failures.addWorkerFailure(delivery.worker, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
-        countFailure(job, batchIndex, failure, "worker " + delivery.worker.name);
+        countFailure(job, batchIndex, failure, delivery.worker);
       }
     }
     dispatcher.removeDelivery(delivery, nowNanos);
@@ -353,7 +353,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
   }
 
-  private void countFailure(JobSchedule job, int batchIndex, Failure failure, String source) {
+  private void countFailure(
+      JobSchedule job, int batchIndex, Failure failure, @Nullable WorkerSession worker) {
+    String source = worker == null ? "the coordinator" : "worker " + worker.name;
     counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
     LOGGER.warn(
         "job={} batch={} failed on {}: {}",
@@ -361,7 +363,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         batchIndex,
         source,
         failure.toSingleLine());
-    if (failure.code() != ErrorCode.STORE_UNAVAILABLE && job.failures.addBatchFailure(batchIndex)) {
+    if (failure.code() != ErrorCode.STORE_UNAVAILABLE
+        && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
+        && job.failures.addBatchFailure(batchIndex)) {
       job.listener.failJob(
           new Failure(
               failure.code(),

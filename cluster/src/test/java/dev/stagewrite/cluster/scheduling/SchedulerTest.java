@@ -349,6 +349,45 @@ class SchedulerTest {
   }
 
   @Test
+  void workerThatFailsOnlyOneBatchDoesNotFailTheJob() {
+    FakeWorker nearlyFull = new FakeWorker(1);
+    FakeWorker busy = new FakeWorker(1);
+    addJob(50);
+    for (int step = 0; step < 30; step++) {
+      failFirstBatchOrStage(nearlyFull);
+    }
+    assertThat(scheduler.getWorkers().get(0).failureCount())
+        .isGreaterThan(FailureTracker.FAILURE_LIMIT);
+    for (int step = 0; step < 100; step++) {
+      failFirstBatchOrStage(nearlyFull);
+      if (!busy.held.isEmpty()) {
+        busy.stageOldest(1000);
+      }
+      advanceClock(20);
+    }
+    assertThat(jobFailures).isEmpty();
+    assertThat(collectedIndexes).hasSize(50).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void failsJobEarlyWhenOneBatchFailsOnEveryWorker() {
+    IntStream.range(0, 3).forEach(unused -> new FakeWorker(1));
+    addJob(1000);
+    for (int step = 0; step < 30 && jobFailures.isEmpty(); step++) {
+      workers.forEach(SchedulerTest::failFirstBatchOrStage);
+    }
+    assertThat(jobFailures).first().extracting(Failure::message).asString().contains("batch 0");
+  }
+
+  private static void failFirstBatchOrStage(FakeWorker worker) {
+    if (worker.getIndexes().indexOf(0) == 0) {
+      worker.failOldest(ErrorCode.FAILURE);
+    } else if (!worker.held.isEmpty()) {
+      worker.stageOldest(1000);
+    }
+  }
+
+  @Test
   void adoptsAttemptsThatPredecessorAssigned() {
     FakeWorker worker =
         new FakeWorker(
