@@ -25,7 +25,8 @@ import org.xerial.snappy.OSInfo;
 /**
  * Fills the launcher's cache directory for one build and one JDK: native libraries outside their
  * jars, class data archives, and the JVM arguments of each role, of a cluster's client and of every
- * other command. The file {@code arguments} is written last.
+ * other command. The file {@code arguments} is written last, once the others would survive a power
+ * loss.
  */
 public final class StartupCache {
   /** The jars that {@code run} needs on a cluster. Any service lookup opens every listed jar. */
@@ -92,9 +93,10 @@ public final class StartupCache {
         "-cp", archive.classPath(), "-XX:SharedArchiveFile=" + archive.file(), "-Xlog:disable");
   }
 
-  private static void writeArguments(
-      Path file, List<String> classOptions, List<String> tuningOptions) throws IOException {
-    Files.move(
+  /** Writes {@code file} atomically, after syncing its content and every file beside it. */
+  static void writeArguments(Path file, List<String> classOptions, List<String> tuningOptions)
+      throws IOException {
+    Path temporaryFile =
         Files.write(
             file.resolveSibling("arguments.tmp"),
             Stream.of(
@@ -104,9 +106,15 @@ public final class StartupCache {
                     tuningOptions)
                 .flatMap(List::stream)
                 .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-                .toList()),
-        file,
-        StandardCopyOption.ATOMIC_MOVE);
+                .toList());
+    try (Stream<Path> paths = Files.walk(requireNonNull(file.getParent()), 1)) {
+      for (Path path : paths.toList()) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
+      }
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Avro loads Snappy in every process that reads or writes a manifest. */
