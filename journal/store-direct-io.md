@@ -49,6 +49,22 @@ steadier, so it has a column.
   the congestion control of a real network is the operator's choice. A fixed `SO_SNDBUF` would limit a long link.
 - Both CRC32C passes together are 3 to 4% of the profile, so they were not combined.
 
+## Fewer event loops
+
+With all of the above, a PUT cost 0.53 of four-node MinIO's CPU, and about 15% of it was wake-ups. One invocation each of
+`bin/benchmark store --seconds 1 --jit-seconds 20 --runs 4`, in turn, on a nearly idle machine:
+
+| Server cores | Variant | 36 MB PUT, CPU s/GB | 1 KB GET, CPU us; thousands a second |
+|---|---|---|---|
+| 8 | 8 loops in each node; two invocations | 2.60 to 2.85 | |
+| 8 | The same with both watermarks at 2 MiB; with `SO_RCVLOWAT` at 1 MiB | 2.60 to 2.72; 2.57 to 3.06 | |
+| 8 | 2 loops (kept) | 2.43 to 2.75 | 86 to 107; 52 to 63 |
+| 8 | 1 loop | 2.29 to 2.48 | |
+| 24 | 8 loops | 3.15 to 3.51 | 193 to 259; 36 to 57 |
+| 24 | 2 loops | 2.62 to 2.96 | 95 to 113; 50 to 62 |
+
+One loop is cheapest, but would limit all sockets and TLS of a node to one core. A node now has a loop for every four cores.
+
 ## A healthy replica was dropped
 
 The first build repaired bodies during the load. A remote replica has socket buffers and a second window in front of its disk,

@@ -21,7 +21,13 @@ import java.util.function.ToLongFunction;
 
 /** One running node of the store: the S3 API on top of the replicated key-value store. */
 public final class StoreNode implements AutoCloseable {
-  private static final int MAXIMUM_EVENT_LOOP_COUNT = 8;
+  /**
+   * One for every four processors, from 2 to 8. A busier loop serves more sockets for each wake-up
+   * (journal/store-direct-io.md).
+   */
+  private static final int EVENT_LOOP_COUNT =
+      Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
+
   private final Vertx vertx;
   private final ReplicatedStore store;
   private final int port;
@@ -36,9 +42,7 @@ public final class StoreNode implements AutoCloseable {
       Path directory, String host, int port, Topology topology, Map<String, String> variables)
       throws IOException {
     S3ServerOptions options = S3ServerOptions.fromVariables(host, port, variables);
-    vertx =
-        EventLoops.createVertx(
-            Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
+    vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
     ReplicatedStore opened = null;
     try {
       opened =
