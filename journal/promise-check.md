@@ -160,9 +160,60 @@ java -cp 'system-tests/target/test-classes:system-tests/target/dependency/*' \
 `PromisesTest` takes the same property, with absolute paths. On one machine, two rounds of seed 2 had 14 faults and 195 jobs, 42 of them
 Spark's, and no violation. That run killed every 40th write.
 
+## Direct I/O, Spark and overlapping faults
+
+Two gaps were closed first.
+
+- Few jobs wrote a file of 2 MiB. A fourth table now gets short jobs whose files have 2.5 to 10 MB. With all four queries, only about
+  half of them did, so it runs only projections. `strace` showed direct reads and writes on every store during the load.
+- A body lost in a power failure would look like a transient 503, and its version would expire within seconds. So a script also appended
+  a 10 MB file to a table without expiry: with a full disk, with a slow disk, and under a second before each power loss of all stores.
+  `verify` and a query that recomputes each row's SHA-256 checked that table at the end. After each power loss and before the restart,
+  the checksums of all body files of 2 MiB or more were compared between the stores. None differed.
+
+Nine machines ran three stores, two coordinators and three workers with 4 cores each, through `bin/stagewrite`, and the driver with 8.
+The stores also injected 200 ms of listing staleness, empty pages, 503, 409 and lost responses. The whole plan has 43 faults in 560 s,
+some of which overlap:
+
+| Target | Faults |
+|---|---|
+| Each of a store that leads a group, the active coordinator and a worker | Killed; paused; partitioned both ways, outbound and inbound; power loss; empty, old and full disk; clock 5 hours ahead and then behind; destroyed and replaced |
+| Stores | Power loss on all, twice; all paused; one disk at 4 MiB/s; all disks at 20 MiB/s; one link cut; new bodies corrupted on one |
+| Others | The active coordinator cut off from the workers; a node of each role partitioned from the rest; the driver's clock |
+
+| Commit | TLS | Faults | Jobs (Spark's) | Whole-table reads | Result |
+|---|---|---|---|---|---|
+| 48f6b57 | No | Those of the stores, none destroyed | 772 (85) | Over 3,900 | 28 violations; three jobs published wrong rows (7 below) |
+| 1ac57e2 | Yes | 43 | 1,033 (91) | 4,645 | All rows right, but two jobs stopped (8) and a worker did not restart (9) |
+| d0a25e3, stores of 1ac57e2 | Yes | A worker down, another's disk full twice | 145 (10) | 566 | No violation |
+| 786c86c | No | 43 | 1,164 (146) | 5,326 | No violation, and every node recovered |
+
+In the last run 1,023 jobs committed, and the driver aborted the others. The wide table got 701 files with 2.4 GB. 89 bodies were corrupted,
+and the store logged 38 checksum mismatches. The longest times between two commits were 8.5 s for a power loss of all stores, 7.6 s for their pause of
+6 s, 6.1 s with all disks slow, and otherwise 4.6 s. In the run of 1ac57e2 the longest was 12.9 s, and 9.5 s for a partition.
+
+7. **Injected listing staleness exceeded its bound when clocks differed** (fixed in 1ac57e2). A node hid every key whose modification time
+   was in its future, for up to five hours, while it advertised 200 ms. Jobs found no input, or planned part of it and committed. Only a
+   store with that injected fault was affected. It shows that a prefix input does depend on the advertised bound.
+8. **A worker with a nearly full disk stopped jobs** (fixed before d0a25e3). Each small batch that it staged ended its backoff, so it could
+   fail one large batch four times. Its repeated failures now do not count while a healthy worker has not tried the batch.
+9. **A power loss emptied the startup cache** (fixed in d0a25e3). Every file had 0 bytes, the launcher trusted `arguments`, and no command
+   started. The files are now synced first. The repository's test checks only the `fsync` calls.
+
+The tests of 7 and 8 fail without their fixes. On 1ac57e2, all three store disks were also filled for 25 s without the load: a job waited,
+and then committed the right rows.
+
+The history checks P1 to P6, catalog freshness, retention, rollbacks, repeated job ids, complete prefix inputs, reclamation of files and
+records, documented errors, and that every job ends. The remaining promises rest on the tests that [their page](../docs/guarantees.md)
+names: those on query classes, types, statistics, time zones, SQL's isolation, damaged or changed inputs, `--check`, changed options,
+`--older-than`, the 7-day abort, incomplete uploads, crashing batches, batches redone by a standby, Spark's shuffles, `verify`'s findings,
+linearizability of arbitrary keys, upload checksums, corrupt logs, credentials, stores that ignore conditions, and upgrades.
+
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
 - A single-node store does not reset an empty vote file, because its election would start below its log's term. Its disk would have to
   fill between the opening of its database and its election.
+- A coordinator that has not yet seen a job's end logs missing files as failures, after `gc` has deleted them. Clients get the right outcome.
+- With TLS, one GET logged a `NullPointerException` inside Vert.x as a paused store resumed. No read failed; the cause was not examined.
 - The Spark writer runs in local mode, so it loses no executor.
