@@ -65,3 +65,11 @@ With ENUM columns, the scan also beats DuckDB's reader where it filters nothing.
 | An aggregate by a number and two texts | 768; 1,076 | Not comparable: it needs the exchange |
 
 In a cold process with default JVM options, compilation cancels this gain: the second query took 6.7 and 7.3 s on 5.1 GB, against 6.8 and 6.8 s.
+
+## The whole job
+
+`bin/benchmark reference` on an idle machine, three alternating invocations: 5.23 s (4.74 to 11.26) at `fcbc32a`, and 4.32 s (3.99 to 5.13)
+at `078f1ab`, which also has the scheduling and store changes of that period. One invocation beside Comet gave 2.29x.
+
+The first series beside both peers at `786c86c` ran on a contended host, so two more were run, and all three are published. They range
+from 1.88x to 2.15x Comet: the same work costs 32 to 45 CPU s as the host's load changes, which is more than this gain.
