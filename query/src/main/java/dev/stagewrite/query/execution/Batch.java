@@ -15,7 +15,7 @@ import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.BatchSizer;
-import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.QueryPlanV1;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class Batch implements AutoCloseable {
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
 
   private final BatchRunner runner;
-  private final QueryPlan plan;
+  private final QueryPlanV1 plan;
   private final Attempt attempt;
   private final BatchInput input;
 

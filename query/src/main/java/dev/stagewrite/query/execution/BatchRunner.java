@@ -13,7 +13,7 @@ import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.exchange.BucketFetcher;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.plan.BatchInput;
-import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.QueryPlanV1;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import java.util.function.Function;
  */
 public final class BatchRunner implements AutoCloseable {
   private final Job job;
-  private final QueryPlan plan;
+  private final QueryPlanV1 plan;
   private final EngineSettings settings;
   private final Function<EngineSettings, Engine> engineFactory;
   private final InputFetcher fetcher;
@@ -64,7 +64,7 @@ public final class BatchRunner implements AutoCloseable {
   public BatchRunner(
       Job job, EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
     this.job = job;
-    this.plan = QueryPlan.of(job);
+    this.plan = QueryPlanV1.of(job);
     this.settings = settings;
     this.engineFactory = engineFactory;
     this.fetcher =
@@ -115,7 +115,7 @@ public final class BatchRunner implements AutoCloseable {
     return job;
   }
 
-  QueryPlan getPlan() {
+  QueryPlanV1 getPlan() {
     return plan;
   }
 

@@ -6,7 +6,7 @@ import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.scan.EnumColumns;
-import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.QueryPlanV1;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,13 +21,13 @@ final class SmallInputs implements AutoCloseable {
   /** Listing the distinct values of a column is one more scan of it. */
   private static final long MAXIMUM_ENUM_INPUT_BYTES = 16_000_000;
 
-  private final QueryPlan plan;
+  private final QueryPlanV1 plan;
   private final InputFetcher fetcher;
   private final List<FetchedInput> fetchedInputs = new ArrayList<>();
   private Map<String, List<String>> enumColumnsByInput = Map.of();
   private @Nullable Set<String> labels;
 
-  SmallInputs(QueryPlan plan, InputFetcher fetcher) {
+  SmallInputs(QueryPlanV1 plan, InputFetcher fetcher) {
     this.plan = plan;
     this.fetcher = fetcher;
   }

@@ -15,7 +15,7 @@ import dev.stagewrite.query.input.scan.OutrankedRows;
 import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
-import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.QueryPlanV1;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ final class SplitInputView {
   /** The input of all batches that this process has computed. */
   private static final AtomicLong PROCESS_INPUT_BYTES = new AtomicLong();
 
-  private final QueryPlan plan;
+  private final QueryPlanV1 plan;
   private final SmallInputs smallInputs;
   private final PinnedInput splitInput;
   private final BatchInput input;
@@ -49,7 +49,7 @@ final class SplitInputView {
 
   /** {@code sourceExchange} is null unless {@code fetchedFiles} holds a reducer's bucket. */
   SplitInputView(
-      QueryPlan plan,
+      QueryPlanV1 plan,
       SmallInputs smallInputs,
       BatchInput input,
       @Nullable Exchange sourceExchange,

@@ -33,7 +33,7 @@ public record QueryExplanation(
     List<Column> schema,
     Map<String, Set<String>> columnsRead) {
   static QueryExplanation of(JobDefinition definition) {
-    QueryPlan plan = Json.MAPPER.convertValue(definition.producer(), QueryPlan.class);
+    QueryPlanV1 plan = Json.MAPPER.convertValue(definition.producer(), QueryPlanV1.class);
     PinnedInput splitInput = plan.splitInput();
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     plan.columnsRead().forEach((name, columns) -> columnsRead.put(name, new TreeSet<>(columns)));

@@ -1,94 +1,86 @@
 package dev.stagewrite.query.plan;
 
-import static java.util.Objects.requireNonNull;
-
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.analysis.QueryClass;
-import dev.stagewrite.query.exchange.Exchange;
-import dev.stagewrite.query.input.FirstRankWindow;
-import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a stored plan that all batches of a query share.
+ * The part of a stored plan that all batches of a query share: a graph of query stages.
  *
- * @param sql one SELECT without a terminator, which can be put in parentheses
- * @param reason why the query has its class
- * @param method how the rows of the split input reach their batches, in words for the user
- * @param keyColumns the columns of the split input that a key-local query is divided by
- * @param splitInput the input that is divided into batches, without its files; null if the query
- *     reads no input that can be divided
- * @param smallInputs the inputs that every batch reads whole
- * @param columnsRead the columns that the query needs, by input name
- * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without
- *     it
- * @param enumCandidates the text columns that a batch may read as one ENUM type, by input name; the
- *     result is the same without them
+ * @param sql the user's SELECT without a terminator, which can be put in parentheses
+ * @param engineVersion the DuckDB version that hashes and exchanges the rows; null if any will do
+ * @param inputs the schemas of the inputs; their files and filters are in the {@link ScanSource}s
+ * @param stages in topological order, with the indexes of the job's stages
+ * @param summary the plan in words for the user
  */
 public record QueryPlan(
     String sql,
     Session session,
-    QueryClass queryClass,
-    String reason,
-    String method,
-    List<String> keyColumns,
-    @Nullable PinnedInput splitInput,
-    List<PinnedInput> smallInputs,
-    Map<String, Set<String>> columnsRead,
-    @Nullable Exchange exchange,
-    @Nullable FirstRankWindow firstRankWindow,
-    @Nullable Map<String, Set<String>> enumCandidates,
+    @Nullable String engineVersion,
+    List<PinnedInput> inputs,
+    List<StagePlan> stages,
     long targetFileSizeBytes,
-    List<String> checks) {
-  /** Returns the query plan of a job. */
+    List<String> checks,
+    SizingSettings sizing,
+    Summary summary) {
+
+  /**
+   * What {@code --dry-run} and the status pages say about the whole query. No batch reads it.
+   *
+   * @param reason why the query has its class
+   * @param method how rows reach their batches
+   * @param splitInput the largest input that is divided into batches
+   */
+  public record Summary(
+      QueryClass queryClass,
+      String reason,
+      String method,
+      List<String> keyColumns,
+      @Nullable String splitInput) {}
+
+  /** Returns the query plan of a job. A plan of format version 1 is converted. */
   public static QueryPlan of(Job job) {
     if (!job.getPlan().producer().has("sql")) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' has no query; its files come from another producer", job.getId());
     }
-    return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlan.class);
+    return parsePlan(job.getPlan().producer());
   }
 
-  /** Returns all pinned inputs. The split input has each file that a batch reads, whole. */
+  /** Parses the {@code producer} of a job's plan. */
+  public static QueryPlan parsePlan(JsonNode producer) {
+    return producer.has("stages")
+        ? Json.MAPPER.convertValue(producer, QueryPlan.class)
+        : Json.MAPPER.convertValue(producer, QueryPlanV1.class).convertPlan(true);
+  }
+
+  /** Returns the schema of the input {@code name}. */
+  public PinnedInput getInput(String name) {
+    return inputs.stream()
+        .filter(input -> input.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("The plan has no input '" + name + "'"));
+  }
+
+  /** Returns all inputs, each with every file that a batch reads, whole and unfiltered. */
   public List<PinnedInput> readInputs(Job job) {
-    if (splitInput == null) {
-      return smallInputs;
-    }
-    List<InputFile> files =
-        IntStream.range(0, job.getPlan().batchCount())
-            .mapToObj(index -> job.readBatchInput(index, BatchInput.class))
-            .flatMap(input -> input.files().stream())
-            .map(
-                part ->
-                    new InputFile(
-                        part.location(),
-                        part.sizeBytes(),
-                        part.etag(),
-                        part.partitionValues(),
-                        null,
-                        null,
-                        List.of(),
-                        part.attachmentName()))
-            .distinct()
-            .toList();
-    return Stream.concat(Stream.of(splitInput.withFiles(files)), smallInputs.stream()).toList();
+    return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlanV1.class).readInputs(job);
   }
 
-  /** Returns the columns of {@code input} that the query needs. */
+  /** Returns the columns of {@code input} that any stage reads. */
   public Set<String> getColumnsRead(PinnedInput input) {
-    return requireNonNull(columnsRead.get(input.name()));
-  }
-
-  /** Returns the columns of {@code input} that a batch may read as an ENUM. */
-  public Set<String> getEnumCandidates(PinnedInput input) {
-    return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
+    return stages.stream()
+        .flatMap(stage -> stage.listScans().stream())
+        .filter(scan -> scan.inputName().equals(input.name()))
+        .flatMap(scan -> scan.columns().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -132,8 +132,8 @@ public final class QueryPlanner {
             ? new Division("one batch", List.of(), List.of(BatchInput.of(List.of())), null)
             : new BatchPlanner(environment, engine, splitInput, request.batchSizeBytes(), slotCount)
                 .divideInput(analysis, requireNonNull(sources.get(splitInput.name())));
-    QueryPlan plan =
-        new QueryPlan(
+    QueryPlanV1 plan =
+        new QueryPlanV1(
             statement.sql(),
             session,
             analysis.queryClass(),

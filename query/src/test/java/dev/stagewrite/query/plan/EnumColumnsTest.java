@@ -95,7 +95,7 @@ class EnumColumnsTest {
           "" => SELECT v FROM e WHERE s COLLATE nocase = 'a'
           """)
   void findsCandidatesThatKeepTheResult(String expectedCandidates, String sql) {
-    QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), 1);
+    QueryPlanV1 plan = fixture.runAndCompare(fixture.createRequest(sql), 1);
     assertThat(
             plan.enumCandidates().entrySet().stream()
                 .flatMap(

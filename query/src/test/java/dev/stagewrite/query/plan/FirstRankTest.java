@@ -33,7 +33,7 @@ class FirstRankTest extends QueryTestBase {
   }
 
   private @Nullable FirstRankWindow findWindow(String sql) {
-    return QueryPlan.of(fixture.openJob(fixture.createRequest(sql))).firstRankWindow();
+    return QueryPlanV1.of(fixture.openJob(fixture.createRequest(sql))).firstRankWindow();
   }
 
   @Test

@@ -59,7 +59,7 @@ class KeyLocalTest extends QueryTestBase {
     fixture.runJob(job, 1);
     fixture.assertSameRows(job.getTable(), sql);
     assertThat(job.getPlan().intermediateBatchCount()).isEqualTo(4);
-    assertThat(requireNonNull(QueryPlan.of(job).exchange()).columns())
+    assertThat(requireNonNull(QueryPlanV1.of(job).exchange()).columns())
         .extracting(Column::name)
         .containsExactly("k", "v");
     List<Fragment> fragments =
@@ -152,7 +152,7 @@ class KeyLocalTest extends QueryTestBase {
           v::DECIMAL(30, 4) AS amount, make_timestamp_ns(v * 1001) AS nanos, 18446744073709551615::UBIGINT - v::UBIGINT AS large, json_object('v', v) AS document
         FROM range(500) t(v)""",
         4);
-    QueryPlan plan =
+    QueryPlanV1 plan =
         fixture.runAndCompare(
             fixture.createRequest(
                 "SELECT bucket, first(v) AS first_v, sum(c0) AS total, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM e GROUP BY bucket"),
@@ -263,7 +263,7 @@ class KeyLocalTest extends QueryTestBase {
         FROM range(49152) t(v)""",
         4);
     for (long batchSizeBytes : List.of(0L, 50_000L, 70_000L)) {
-      QueryPlan plan =
+      QueryPlanV1 plan =
           fixture.runAndCompare(
               fixture.createRequest(TOTALS_SQL).withBatchSizeBytes(batchSizeBytes), batchSizeBytes);
       assertThat(plan.method())

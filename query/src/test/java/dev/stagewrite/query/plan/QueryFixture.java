@@ -155,11 +155,11 @@ final class QueryFixture implements AutoCloseable {
   }
 
   /** Runs a request, checks its table against an unsplit run, and returns its plan. */
-  QueryPlan runAndCompare(QueryRequest request, long seed) {
+  QueryPlanV1 runAndCompare(QueryRequest request, long seed) {
     Job job = openJob(request);
     runJob(job, seed);
     assertSameRows(job.getTable(), request.sql());
-    return QueryPlan.of(job);
+    return QueryPlanV1.of(job);
   }
 
   /** Asserts that the table holds the rows of {@code sql}, each as often. */

@@ -80,7 +80,7 @@ class TpchTest {
           new String(stream.readAllBytes(), UTF_8)
               .replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
     }
-    QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), queryNumber);
+    QueryPlanV1 plan = fixture.runAndCompare(fixture.createRequest(sql), queryNumber);
     String row =
         "| %d | %s | %s | %s |"
             .formatted(

@@ -1,0 +1,21 @@
+package dev.stagewrite.query.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of an earlier stage. Its view has the columns of that stage's {@link ExchangeSink}.
+ * Rows arrive in the order of their producers' batch indexes. The rows of one producer batch keep
+ * their order if the sink has no key columns; otherwise rows with equal keys do.
+ *
+ * @param inputName if not null, the view has the columns of this input instead; those that the
+ *     exchange lacks are NULL
+ */
+public record ExchangeSource(
+    String viewName, int producerStage, ReadMode mode, @Nullable String inputName)
+    implements StageSource {
+
+  /** Creates a source whose view has the columns of the exchange. */
+  public ExchangeSource(String viewName, int producerStage, ReadMode mode) {
+    this(viewName, producerStage, mode, null);
+  }
+}

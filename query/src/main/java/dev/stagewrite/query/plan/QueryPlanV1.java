@@ -1,0 +1,193 @@
+package dev.stagewrite.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.exchange.Exchange;
+import dev.stagewrite.query.input.FirstRankWindow;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.PinnedInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query plan of format version 1, which runs the user's SQL unchanged in every batch.
+ *
+ * @param sql one SELECT without a terminator, which can be put in parentheses
+ * @param reason why the query has its class
+ * @param method how the rows of the split input reach their batches, in words for the user
+ * @param keyColumns the columns of the split input that a key-local query is divided by
+ * @param splitInput the input that is divided into batches, without its files; null if the query
+ *     reads no input that can be divided
+ * @param smallInputs the inputs that every batch reads whole
+ * @param columnsRead the columns that the query needs, by input name
+ * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without
+ *     it
+ * @param enumCandidates the text columns that a batch may read as one ENUM type, by input name; the
+ *     result is the same without them
+ */
+public record QueryPlanV1(
+    String sql,
+    Session session,
+    QueryClass queryClass,
+    String reason,
+    String method,
+    List<String> keyColumns,
+    @Nullable PinnedInput splitInput,
+    List<PinnedInput> smallInputs,
+    Map<String, Set<String>> columnsRead,
+    @Nullable Exchange exchange,
+    @Nullable FirstRankWindow firstRankWindow,
+    @Nullable Map<String, Set<String>> enumCandidates,
+    long targetFileSizeBytes,
+    List<String> checks) {
+  /** Returns the query plan of a job. */
+  public static QueryPlanV1 of(Job job) {
+    if (!job.getPlan().producer().has("sql")) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has no query; its files come from another producer", job.getId());
+    }
+    return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlanV1.class);
+  }
+
+  /** Returns all pinned inputs. The split input has each file that a batch reads, whole. */
+  public List<PinnedInput> readInputs(Job job) {
+    if (splitInput == null) {
+      return smallInputs;
+    }
+    List<InputFile> files =
+        IntStream.range(0, job.getPlan().batchCount())
+            .mapToObj(index -> job.readBatchInput(index, BatchInput.class))
+            .flatMap(input -> input.files().stream())
+            .map(
+                part ->
+                    new InputFile(
+                        part.location(),
+                        part.sizeBytes(),
+                        part.etag(),
+                        part.partitionValues(),
+                        null,
+                        null,
+                        List.of(),
+                        part.attachmentName()))
+            .distinct()
+            .toList();
+    return Stream.concat(Stream.of(splitInput.withFiles(files)), smallInputs.stream()).toList();
+  }
+
+  /** Returns the columns of {@code input} that the query needs. */
+  public Set<String> getColumnsRead(PinnedInput input) {
+    return requireNonNull(columnsRead.get(input.name()));
+  }
+
+  /** Returns the columns of {@code input} that a batch may read as an ENUM. */
+  public Set<String> getEnumCandidates(PinnedInput input) {
+    return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
+  }
+
+  /**
+   * Returns the equivalent graph of one or two stages.
+   *
+   * @param isStored whether the job is stored in this format, and so has Parquet segments
+   */
+  QueryPlan convertPlan(boolean isStored) {
+    List<StagePlan> stages = new ArrayList<>();
+    List<StageSource> sources = new ArrayList<>();
+    StageHints hints = new StageHints(List.of(), List.of(), null, firstRankWindow);
+    if (splitInput != null && exchange != null) {
+      stages.add(
+          new StagePlan(
+              "SELECT %s FROM %s WHERE %s"
+                  .formatted(
+                      exchange.columns().stream()
+                          .map(column -> Sql.quoteIdentifier(column.name()))
+                          .collect(Collectors.joining(", ")),
+                      Sql.quoteIdentifier(splitInput.name()),
+                      formatCondition(splitInput)),
+              "scan " + splitInput.name(),
+              List.of(convertScan(splitInput, ReadMode.SPLIT)),
+              new ExchangeSink(
+                  exchange.columns().stream().map(ExchangeColumn::of).toList(),
+                  exchange.keyColumns(),
+                  isStored ? exchange.bucketCount() : null),
+              0,
+              0,
+              Reproducibility.NONE,
+              true,
+              hints));
+      sources.add(
+          new ExchangeSource(splitInput.name(), 0, ReadMode.PARTITIONED, splitInput.name()));
+      hints = StageHints.NONE;
+    } else if (splitInput != null) {
+      sources.add(convertScan(splitInput, ReadMode.SPLIT));
+    }
+    smallInputs.forEach(input -> sources.add(convertScan(input, ReadMode.WHOLE)));
+    stages.add(
+        new StagePlan(
+            sql, method, sources, new TableSink(), 0, 0, Reproducibility.NONE, true, hints));
+    return new QueryPlan(
+        sql,
+        session,
+        exchange == null ? null : exchange.engineVersion(),
+        Stream.concat(Stream.ofNullable(splitInput), smallInputs.stream())
+            .map(input -> input.withFiles(List.of()))
+            .toList(),
+        stages,
+        targetFileSizeBytes,
+        checks,
+        new SizingSettings(exchange == null ? 1 : exchange.bucketCount(), null, 0),
+        new QueryPlan.Summary(
+            queryClass, reason, method, keyColumns, splitInput == null ? null : splitInput.name()));
+  }
+
+  private ScanSource convertScan(PinnedInput input, ReadMode mode) {
+    return new ScanSource(
+        input.name(),
+        input.name(),
+        mode,
+        getColumnsRead(input),
+        input.filters(),
+        input.files(),
+        getEnumCandidates(input));
+  }
+
+  private static String formatCondition(PinnedInput input) {
+    StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
+    for (Column column : input.columns()) {
+      for (InputFilter filter :
+          input.filters().stream()
+              .filter(filter -> filter.column().equals(column.name()))
+              .toList()) {
+        String values =
+            filter.values().stream()
+                .map(value -> "CAST(" + Sql.quoteLiteral(value) + " AS " + column.type() + ")")
+                .collect(Collectors.joining(", ", "(", ")"));
+        condition.add(
+            Sql.quoteIdentifier(column.name())
+                + switch (filter.operator()) {
+                  case EQ, IN -> " IN " + values;
+                  case LT -> " < " + values;
+                  case LE -> " <= " + values;
+                  case GT -> " > " + values;
+                  case GE -> " >= " + values;
+                  case IS_NULL -> " IS NULL";
+                  case IS_NOT_NULL -> " IS NOT NULL";
+                });
+      }
+    }
+    return condition.toString();
+  }
+}

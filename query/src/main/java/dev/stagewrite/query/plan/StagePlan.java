@@ -1,0 +1,47 @@
+package dev.stagewrite.query.plan;
+
+import java.util.List;
+
+/**
+ * One query stage. Each of its batches runs {@code sql} over its share of the sources, and the
+ * stage's result is the concatenation of the batches' results.
+ *
+ * <p>The batches are, in this order: those that the plan describes, which read the SPLIT scans;
+ * those of each SPLIT exchange source, in the order of {@code sources}; and those of the
+ * PARTITIONED sources. A batch sees no rows of the sources of the other groups, and all rows of
+ * every WHOLE source. A stage with only WHOLE sources, or none, has exactly one batch.
+ *
+ * @param sql one SELECT over the views of {@code sources}
+ * @param description what the stage does, in words for the user
+ * @param estimatedInputBytes the stored size of what the stage reads
+ * @param estimatedOutputBytes the stored size of what the stage writes
+ * @param isOrderSensitive whether the result depends on the order of rows, so that a batch must run
+ *     on one thread
+ */
+public record StagePlan(
+    String sql,
+    String description,
+    List<StageSource> sources,
+    StageSink sink,
+    long estimatedInputBytes,
+    long estimatedOutputBytes,
+    Reproducibility reproducibility,
+    boolean isOrderSensitive,
+    StageHints hints) {
+
+  /** Returns the sources that read an input. */
+  public List<ScanSource> listScans() {
+    return sources.stream()
+        .filter(ScanSource.class::isInstance)
+        .map(ScanSource.class::cast)
+        .toList();
+  }
+
+  /** Returns the sources that read another stage. */
+  public List<ExchangeSource> listExchanges() {
+    return sources.stream()
+        .filter(ExchangeSource.class::isInstance)
+        .map(ExchangeSource.class::cast)
+        .toList();
+  }
+}

@@ -1,0 +1,12 @@
+package dev.stagewrite.query.plan;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** Where the result of a query stage goes. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = TableSink.class, name = "table"),
+  @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange")
+})
+public sealed interface StageSink permits TableSink, ExchangeSink {}
