@@ -3,31 +3,44 @@ package dev.stagewrite.core;
 /** The kinds of failure that callers handle differently, each with its process exit code. */
 public enum ErrorCode {
   /** Any failure without a more specific code. */
-  FAILURE(1),
+  FAILURE(1, true),
   /** The store did not answer, or asked for a retry. A write may or may not have been applied. */
-  STORE_UNAVAILABLE(1),
+  STORE_UNAVAILABLE(1, true),
   /** A pinned object is missing or has a different ETag. */
-  OBJECT_CHANGED(1),
+  OBJECT_CHANGED(7, false),
   /** The job was aborted and can never commit. */
-  JOB_ABORTED(1),
+  JOB_ABORTED(7, false),
   /** Invalid usage, query or input. Nothing was published. */
-  INVALID_INPUT(2),
+  INVALID_INPUT(2, false),
   /** The commit was refused because some batches have no fragment record. */
-  FRAGMENTS_MISSING(3),
+  FRAGMENTS_MISSING(3, true),
   /** The commit was refused because the table changed. */
-  CONFLICT(4),
+  CONFLICT(4, false),
   /** The commit may or may not have happened. Committing the job again resolves it. */
-  OUTCOME_UNKNOWN(5),
+  OUTCOME_UNKNOWN(5, true),
   /** Stored data differs from what was recorded. */
-  VERIFICATION_MISMATCH(6);
+  VERIFICATION_MISMATCH(6, false),
+  /** A batch read a value or a file that the query cannot process, as in a failed cast. */
+  DATA_ERROR(7, false),
+  /** A stored record or manifest is damaged, or contradicts another. */
+  CORRUPT_DATA(7, false),
+  /** A stored record has a version or a property that this release does not know. */
+  UNSUPPORTED_FORMAT(7, false);
 
   private final int exitCode;
+  private final boolean isRetryable;
 
-  ErrorCode(int exitCode) {
+  ErrorCode(int exitCode, boolean isRetryable) {
     this.exitCode = exitCode;
+    this.isRetryable = isRetryable;
   }
 
   public int getExitCode() {
     return exitCode;
+  }
+
+  /** Returns whether the same call can succeed later, with no change to its arguments or inputs. */
+  public boolean isRetryable() {
+    return isRetryable;
   }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,10 @@ public final class Json {
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
           .build();
+
+  /** Reads stored values, whose meaning a process must know in full. */
+  static final ObjectReader STRICT_READER =
+      MAPPER.reader().with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private Json() {}
 
@@ -49,6 +55,32 @@ public final class Json {
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT, "Malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Decodes a part of a stored record, such as its {@code producer}. It refuses what {@link
+   * RecordFormat#decodeRecord} refuses, with an error that names {@code source}.
+   */
+  public static <T> T decodeTree(JsonNode tree, Class<T> type, Object source) {
+    try {
+      return STRICT_READER.treeToValue(tree, type);
+    } catch (IOException | IllegalArgumentException e) {
+      throw describeDecodingFailure(source, e);
+    }
+  }
+
+  static StagewriteException describeDecodingFailure(Object source, Exception failure) {
+    if (failure instanceof UnrecognizedPropertyException unknown) {
+      return StagewriteException.of(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Record %s has the property '%s', which this release does not know. Use the release that wrote it",
+          source,
+          unknown.getPropertyName());
+    }
+    return new StagewriteException(
+        ErrorCode.CORRUPT_DATA,
+        "Record " + source + " is corrupt: " + failure.getMessage(),
+        failure);
   }
 
   /** Encodes a stored record as {@code {"formatVersion": 1, "value": ...}}. */

@@ -1,0 +1,144 @@
+package dev.stagewrite.core;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of one type of record: {@code {"formatVersion":V,"crc32c":C,"value":...}}, where
+ * C covers the bytes of the value. Version 1 has no checksum, so a new type starts at version 2.
+ *
+ * @param name identifies the type in messages and in the versions that a worker reports
+ * @param version the version that this release writes, and the highest that it reads
+ * @param upgrade converts the value of a version 1 record in place
+ */
+public record RecordFormat<T>(
+    String name, Class<T> type, int version, Consumer<ObjectNode> upgrade) {
+  private static final Pattern HEADER_PATTERN =
+      Pattern.compile("\\{\"formatVersion\":(\\d{1,9}),\"crc32c\":(-?\\d{1,10}),\"value\":");
+  private static final int MAXIMUM_HEADER_LENGTH = 64;
+
+  /** Returns a format whose version 1 values need no conversion. */
+  public static <T> RecordFormat<T> of(String name, Class<T> type, int version) {
+    return new RecordFormat<>(name, type, version, value -> {});
+  }
+
+  /** Returns a copy that applies {@code newUpgrade} to the value of a version 1 record. */
+  public RecordFormat<T> withUpgrade(Consumer<ObjectNode> newUpgrade) {
+    return new RecordFormat<>(name, type, version, newUpgrade);
+  }
+
+  /** Returns a copy that writes version 1, for records that a process of 0.1.0 must read. */
+  public RecordFormat<T> toVersion1() {
+    return new RecordFormat<>(name, type, 1, upgrade);
+  }
+
+  /** Encodes {@code value} in its envelope. */
+  public byte[] encodeRecord(T value) {
+    byte[] content = Json.encodeValue(value);
+    String checksum =
+        version == 1 ? "" : ",\"crc32c\":" + computeCrc32c(content, 0, content.length);
+    byte[] header =
+        ("{\"formatVersion\":" + version + checksum + ",\"value\":").getBytes(ISO_8859_1);
+    return ByteBuffer.allocate(header.length + content.length + 1)
+        .put(header)
+        .put(content)
+        .put((byte) '}')
+        .array();
+  }
+
+  /**
+   * Decodes a record of this or an earlier version. An error names {@code source}.
+   *
+   * @throws StagewriteException UNSUPPORTED_FORMAT for a later version or an unknown property;
+   *     CORRUPT_DATA for any other defect
+   */
+  public T decodeRecord(byte[] content, Object source) {
+    try {
+      Matcher header =
+          HEADER_PATTERN.matcher(
+              new String(content, 0, Math.min(content.length, MAXIMUM_HEADER_LENGTH), ISO_8859_1));
+      T value =
+          header.lookingAt()
+              ? decodeWithChecksum(content, header, source)
+              : decodeVersion1(content, source);
+      if (value == null) {
+        throw new IOException("the value is null");
+      }
+      return value;
+    } catch (IOException | IllegalArgumentException e) {
+      throw Json.describeDecodingFailure(source, e);
+    }
+  }
+
+  /** Reads the record at {@code location}, or returns empty if there is none. */
+  public Optional<T> findRecord(ObjectStore store, Location location) {
+    return store.getObject(location).map(object -> decodeRecord(object.content(), location));
+  }
+
+  /**
+   * Writes a record unless {@code location} has one. False can be caused by this very write after a
+   * resend, so a caller that needs the stored value reads it back.
+   */
+  public boolean createRecord(ObjectStore store, Location location, T value) {
+    return store
+        .putObject(location, Payload.of(encodeRecord(value)), WriteCondition.IF_ABSENT)
+        .isPresent();
+  }
+
+  private @Nullable T decodeWithChecksum(byte[] content, Matcher header, Object source)
+      throws IOException {
+    checkVersion(Integer.parseInt(header.group(1)), source);
+    int length = content.length - header.end() - 1;
+    if (content[content.length - 1] != '}'
+        || computeCrc32c(content, header.end(), length) != Long.parseLong(header.group(2))) {
+      throw new IOException("its value does not have crc32c=" + header.group(2));
+    }
+    return Json.STRICT_READER.forType(type).readValue(content, header.end(), length);
+  }
+
+  private @Nullable T decodeVersion1(byte[] content, Object source) throws IOException {
+    JsonNode envelope = Json.MAPPER.readTree(content);
+    int storedVersion = envelope.required("formatVersion").intValue();
+    checkVersion(storedVersion, source);
+    JsonNode value = envelope.required("value");
+    if (storedVersion != 1 || envelope.size() != 2) {
+      throw new IOException("its envelope is not that of formatVersion=" + storedVersion);
+    }
+    if (value instanceof ObjectNode object) {
+      upgrade.accept(object);
+    }
+    return Json.STRICT_READER.treeToValue(value, type);
+  }
+
+  private void checkVersion(int storedVersion, Object source) {
+    if (storedVersion > version) {
+      throw StagewriteException.of(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Record %s has formatVersion=%d, but this release reads %s records up to formatVersion=%d. Use the release that wrote it",
+          source,
+          storedVersion,
+          name,
+          version);
+    }
+  }
+
+  private static int computeCrc32c(byte[] content, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, offset, length);
+    return (int) checksum.getValue();
+  }
+}

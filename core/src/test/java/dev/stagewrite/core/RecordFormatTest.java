@@ -1,0 +1,59 @@
+package dev.stagewrite.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class RecordFormatTest {
+  private record Rate(String lane, long cents) {}
+
+  private record LaterRate(String lane, long cents, String currency) {}
+
+  private static final RecordFormat<Rate> FORMAT = RecordFormat.of("rate", Rate.class, 2);
+  private static final Rate RATE = new Rate("Göteborg", 1250);
+
+  @Test
+  void refusesEveryFlippedBitAndEveryTruncation() {
+    byte[] content = FORMAT.encodeRecord(RATE);
+    assertThat(FORMAT.decodeRecord(content, "rates/0")).isEqualTo(RATE);
+    for (int bitIndex = 0; bitIndex < content.length * 8; bitIndex++) {
+      byte[] flipped = content.clone();
+      flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      assertRefused(flipped, ErrorCode.CORRUPT_DATA, ErrorCode.UNSUPPORTED_FORMAT);
+    }
+    for (int length = 0; length < content.length; length++) {
+      assertRefused(Arrays.copyOf(content, length), ErrorCode.CORRUPT_DATA);
+    }
+  }
+
+  @Test
+  void refusesUnknownPropertyAndLaterVersion() {
+    RecordFormat<LaterRate> laterFormat = RecordFormat.of("rate", LaterRate.class, 2);
+    LaterRate laterRate = new LaterRate("A", 1, "EUR");
+    assertRefused(laterFormat.encodeRecord(laterRate), ErrorCode.UNSUPPORTED_FORMAT);
+    assertRefused(laterFormat.toVersion1().encodeRecord(laterRate), ErrorCode.UNSUPPORTED_FORMAT);
+    assertRefused(
+        RecordFormat.of("rate", Rate.class, 3).encodeRecord(RATE), ErrorCode.UNSUPPORTED_FORMAT);
+    assertThatThrownBy(
+            () -> Json.decodeTree(Json.MAPPER.valueToTree(laterRate), Rate.class, "plan"))
+        .hasMessageContainingAll("plan", "'currency'");
+  }
+
+  @Test
+  void upgradesVersion1() {
+    byte[] content = "{\"formatVersion\": 1, \"value\": {\"lane\": \"A\"}}".getBytes(UTF_8);
+    assertThat(FORMAT.withUpgrade(value -> value.put("cents", 7)).decodeRecord(content, "rates/0"))
+        .isEqualTo(new Rate("A", 7));
+    assertRefused(content, ErrorCode.CORRUPT_DATA);
+  }
+
+  private static void assertRefused(byte[] content, ErrorCode... expectedCodes) {
+    assertThatThrownBy(() -> FORMAT.decodeRecord(content, "rates/0"))
+        .hasMessageContaining("rates/0")
+        .extracting(StagewriteException::getCodeOf)
+        .isIn(Arrays.asList(expectedCodes));
+  }
+}
