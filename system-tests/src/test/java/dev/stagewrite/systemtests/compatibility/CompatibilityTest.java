@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -44,6 +45,8 @@ class CompatibilityTest {
   // Every job of the fixture adds the same rows.
   private static final long ROWS_PER_JOB = 240;
   private static final BigDecimal AMOUNT_PER_JOB = new BigDecimal("357030.00");
+  private static final Set<String> RELEASES_WITHOUT_GROUPED_JOBS =
+      Set.of("0.1.0", "0.1.0+5b48dfa", "0.1.0+786c86c");
   @TempDir private Path directory;
 
   static List<Path> listReleases() throws IOException {
@@ -77,7 +80,7 @@ class CompatibilityTest {
 
   @ParameterizedTest
   @MethodSource("listReleases")
-  void opensStoreDirectoryAndFinishesJob(Path release) throws IOException, InterruptedException {
+  void opensStoreDirectoryAndFinishesJobs(Path release) throws IOException, InterruptedException {
     extractArchive(release.resolve("store.zip"));
     Map<String, String> variables =
         new HashMap<>(
@@ -92,20 +95,50 @@ class CompatibilityTest {
         Thread.sleep(10);
       }
       variables.put("STAGEWRITE_S3_ENDPOINTS", "http://127.0.0.1:" + node.getPort());
-      Table table = Table.at(Environment.fromVariables(variables), INVOICES);
+      Environment environment = Environment.fromVariables(variables);
+      Table table = Table.at(environment, INVOICES);
       assertVersion(table, 2);
-
-      Job job = Job.load(table, "unfinished");
-      assertThat(job.findFragment(0, null)).isPresent();
-      try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
-        runner.runBatch(1, () -> {});
-      }
-      assertThat(new Committer(job).commitJob().version()).isEqualTo(3);
+      finishJob(table, 1);
       assertVersion(table, 3);
-      assertThat(
-              new TableVerifier(table.getEnvironment()).verifyTable(INVOICES, 3L, true).problems())
-          .isEmpty();
+
+      if (!RELEASES_WITHOUT_GROUPED_JOBS.contains(release.getFileName().toString())) {
+        finishGroupedJob(environment, "key-ranges", 2000, 1);
+        finishGroupedJob(environment, "exchange-mapping", 7, 1, 2, 3);
+        finishGroupedJob(environment, "exchange-reducing", 7, 3);
+      }
     }
+  }
+
+  private static void finishGroupedJob(
+      Environment environment, String tableName, long groupCount, int... missingIndexes) {
+    Location location = Location.of("warehouse", tableName);
+    finishJob(Table.at(environment, location), missingIndexes);
+    assertThat(
+            new TableQuery(environment)
+                .runQuery(
+                    location,
+                    1L,
+                    "SELECT count(*) AS row_count, sum(weight)::BIGINT AS weight FROM t")
+                .rows())
+        .containsExactly(Map.of("row_count", groupCount, "weight", 8000L * 7999 / 2));
+  }
+
+  private static void finishJob(Table table, int... missingIndexes) {
+    Job job = Job.load(table, "unfinished");
+    Committer committer = new Committer(job);
+    committer.recoverProgress();
+    assertThat(committer.getMissingIndexes().stream().toArray()).containsExactly(missingIndexes);
+    try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
+      for (int batchIndex : missingIndexes) {
+        runner.runBatch(batchIndex, () -> {});
+      }
+    }
+    long version = committer.commitJob().version();
+    assertThat(
+            new TableVerifier(table.getEnvironment())
+                .verifyTable(table.getLocation(), version, true)
+                .problems())
+        .isEmpty();
   }
 
   private static void assertVersion(Table table, long version) {
