@@ -7,6 +7,7 @@ import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StageLayout;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -129,13 +130,13 @@ public final class FirstBatchBenchmark implements Callable<Integer> {
             .withBatchSizeBytes(0L);
     Environment environment = cluster.getEnvironment();
     Table table = Table.at(environment, request.table());
-    Location fragment = table.getLayout().getFragmentRecord(request.jobId(), 0, null);
+
     long startNanos = System.nanoTime();
     CompletableFuture<JobProgress> job =
         CompletableFuture.supplyAsync(
             () -> cluster.createClient().runJob(JobSubmission.of(request), update -> {}),
             environment.parallelism().executor());
-    while (!job.isDone() && environment.store().headObject(fragment).isEmpty()) {
+    while (!job.isDone() && !isFirstBatchStaged(table, request.jobId())) {
       environment.sleeper().sleep(POLL_INTERVAL);
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -148,5 +149,15 @@ public final class FirstBatchBenchmark implements Callable<Integer> {
       new GarbageCollector(table).collectTable(false);
     }
     return seconds;
+  }
+
+  private static boolean isFirstBatchStaged(Table table, String jobId) {
+    return new JobStateMachine(table, jobId)
+        .findState()
+        .map(
+            found ->
+                new StageLayout(table.getLayout(), jobId, 0, found.state().getGeneration(0), true))
+        .flatMap(layout -> table.getStore().headObject(layout.getFragmentRecord(0, null)))
+        .isPresent();
   }
 }

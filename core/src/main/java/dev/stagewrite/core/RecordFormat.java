@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public record RecordFormat<T>(
     String name, Class<T> type, int version, Consumer<ObjectNode> upgrade) {
   private static final Pattern HEADER_PATTERN =
-      Pattern.compile("\\{\"formatVersion\":(\\d{1,9}),\"crc32c\":(-?\\d{1,10}),\"value\":");
+      Pattern.compile(
+          "\\{\"formatVersion\":([2-9]|[1-9]\\d{1,8}),\"crc32c\":(-?\\d{1,10}),\"value\":");
   private static final int MAXIMUM_HEADER_LENGTH = 64;
 
   /** Returns a format whose version 1 values need no conversion. */

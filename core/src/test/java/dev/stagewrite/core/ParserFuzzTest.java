@@ -61,18 +61,23 @@ class ParserFuzzTest {
   void decodesWholeJobStateOrRefusesIt() {
     String sample =
         new String(
-            Json.encodeRecord(
-                new JobState(
-                    JobState.Status.ABORTED,
-                    1,
-                    "plan",
-                    "hash",
-                    "options",
-                    2,
-                    3,
-                    null,
-                    null,
-                    "reason")),
+            JobState.FORMAT
+                .toVersion1()
+                .encodeRecord(
+                    new JobState(
+                        JobState.Status.ABORTED,
+                        1,
+                        "plan",
+                        "hash",
+                        List.of(),
+                        "options",
+                        2,
+                        3,
+                        null,
+                        null,
+                        "reason",
+                        null,
+                        false)),
             UTF_8);
     assertThat(
             Fuzzer.fuzzText(
@@ -80,7 +85,7 @@ class ParserFuzzTest {
                 "{}[]\":,n09-.e",
                 CASE_COUNT,
                 text -> {
-                  JobState state = Json.decodeRecord(text.getBytes(UTF_8), JobState.class, "state");
+                  JobState state = JobState.FORMAT.decodeRecord(text.getBytes(UTF_8), "state");
                   assertThat(
                           Arrays.asList(
                               state.status(),
@@ -97,7 +102,7 @@ class ParserFuzzTest {
   void namesFragmentRecordWithoutFiles() {
     byte[] content =
         "{\"formatVersion\":1,\"value\":{\"batchIndex\":0,\"attemptId\":\"a\"}}".getBytes(UTF_8);
-    assertThatThrownBy(() -> Json.decodeRecord(content, Fragment.class, "fragments/0"))
+    assertThatThrownBy(() -> Fragment.FORMAT.decodeRecord(content, "fragments/0"))
         .hasMessageContainingAll("fragments/0 is corrupt", "files is missing");
   }
 }

@@ -106,10 +106,10 @@ public final class SyntheticJob {
   public static Fragment createFragment(Job job, int batchIndex) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String attemptId = new UUID(random.nextLong(), random.nextLong()).toString();
-    Location location =
-        job.getTable().getLayout().getDataFile(job.getId(), batchIndex, attemptId, 0);
+    Location location = job.getStageLayout(0).getFile(batchIndex, attemptId, 0);
     return new Fragment(
         batchIndex,
+        job.getGeneration(0),
         null,
         attemptId,
         List.of(

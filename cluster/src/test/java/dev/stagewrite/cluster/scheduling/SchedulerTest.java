@@ -70,7 +70,7 @@ class SchedulerTest {
           List.of(
               new WorkerMessage.Report(
                   assignment.id(),
-                  new Fragment(assignment.batchIndex(), null, "attempt", List.of(), null),
+                  new Fragment(assignment.batchIndex(), 1, null, "attempt", List.of(), null),
                   null,
                   false)));
       return assignment;

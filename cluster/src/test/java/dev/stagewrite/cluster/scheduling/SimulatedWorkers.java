@@ -168,7 +168,7 @@ final class SimulatedWorkers {
                   id, attempt.sizeBytes, attempt.computeNanos, attempt.waitNanos));
         } else if (attempt.phase == Phase.ENDED) {
           Fragment fragment =
-              new Fragment(attempt.assignment.batchIndex(), null, "attempt", List.of(), null);
+              new Fragment(attempt.assignment.batchIndex(), 1, null, "attempt", List.of(), null);
           reports.add(new WorkerMessage.Report(id, fragment, null, false));
         }
       }

@@ -1,7 +1,6 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
@@ -123,7 +122,7 @@ public final class Committer {
     try {
       JobStateMachine.Observation observation = stateMachine.readState();
       if (observation.state().status() == JobState.Status.OPEN
-          && observation.state().planId().equals(job.getPlanId())) {
+          && job.isCurrent(observation.state())) {
         CommitBase base = CommitBase.read(job, observation, table.findHead().orElse(null));
         preparedBase.set(base);
         warmUpEncoding(base);
@@ -148,15 +147,13 @@ public final class Committer {
     recoverRanges();
     BitSet indexes = getMissingIndexes();
     if (indexes.cardinality() > FULL_READ_LIMIT) {
-      int rangeSize = job.getPlan().rangeSize();
+      int sampleStride = job.getPlan().rangeSize() / (SAMPLE_COUNT * SAMPLE_COUNT);
+      List<BatchRange> ranges = collector.getUnfinishedRanges();
       BitSet samples = new BitSet();
-      for (int rangeIndex : collector.getUnfinishedRangeIndexes()) {
+      for (BatchRange range : ranges) {
         IntStream.range(0, SAMPLE_COUNT)
             .forEach(
-                sample ->
-                    samples.set(
-                        rangeIndex * rangeSize
-                            + sample * sample * (rangeSize / (SAMPLE_COUNT * SAMPLE_COUNT))));
+                sample -> samples.set(range.firstBatchIndex() + sample * sample * sampleStride));
       }
       samples.and(indexes);
       recoverFragments(samples);
@@ -165,12 +162,12 @@ public final class Committer {
       indexes.clear();
       // The following range is read as well, because it may have started with other batches than
       // the sampled ones.
-      samples.stream()
-          .map(index -> index - index % rangeSize)
+      ranges.stream()
+          .filter(range -> !samples.get(range.firstBatchIndex(), range.endBatchIndex()).isEmpty())
           .forEach(
-              first ->
+              range ->
                   indexes.set(
-                      first, (int) Math.min(job.getPlan().batchCount(), first + 2L * rangeSize)));
+                      range.firstBatchIndex(), range.endBatchIndex() + range.countBatches()));
       indexes.and(missingIndexes);
     }
     recoverFragments(indexes);
@@ -213,7 +210,10 @@ public final class Committer {
         .toList();
   }
 
-  /** Returns the batches for which this committer has no record. It sends no request. */
+  /**
+   * Returns the batches for which this committer has no record, in the stages whose batch count its
+   * {@link Job} knows. It sends no request.
+   */
   public BitSet getMissingIndexes() {
     return collector.getMissingIndexes();
   }
@@ -221,6 +221,11 @@ public final class Committer {
   /** Returns whether this committer has every record. It sends no request. */
   public boolean isComplete() {
     return collector.getMissingCount() == 0;
+  }
+
+  /** Returns whether this committer has every record of one stage. It sends no request. */
+  public boolean isStageComplete(int stageIndex) {
+    return collector.isStageComplete(stageIndex);
   }
 
   /** Commits on the base version of the plan, as {@link #commitJob(long, Consumer)} does. */
@@ -254,10 +259,10 @@ public final class Committer {
         onVisible.accept(result);
         return result;
       }
-      if (!observation.state().planId().equals(job.getPlanId())) {
+      if (!job.isCurrent(observation.state())) {
         throw StagewriteException.of(
             ErrorCode.CONFLICT,
-            "Commit of job '%s' refused: a later run replaced its plan %s",
+            "Commit of job '%s' refused: a later run replaced its plan %s, or restarted one of its stages",
             job.getId(),
             job.getPlanId());
       }
@@ -325,7 +330,7 @@ public final class Committer {
         new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
     List<RangeRecord> ranges =
         Collections.nCopies(
-            job.getPlan().countRanges(),
+            collector.countRanges(),
             new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of()));
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, base.getVersion());
@@ -336,7 +341,7 @@ public final class Committer {
         job.getId(),
         listRequests(candidate).size(),
         sizeBytes);
-    Json.encodeRecord(base.openState().state().toCommitting(candidate.update()));
+    JobState.FORMAT.encodeRecord(base.openState().state().toCommitting(candidate.update()));
   }
 
   private List<Runnable> listRequests(VersionBuilder.Candidate candidate) {
@@ -355,8 +360,9 @@ public final class Committer {
   }
 
   private void recoverRanges() {
+    reader.readStageRecords();
     if (job.getPlan().isDeterministic()) {
-      reader.readRanges(collector.getUnfinishedRangeIndexes(), collector::adoptRange);
+      reader.readRanges(collector.getUnfinishedRanges(), collector::adoptRange);
     }
   }
 
@@ -368,6 +374,8 @@ public final class Committer {
     if (!isComplete()) {
       recoverProgress();
     }
+    // Read first: a stage that is decided between these two calls adds missing batches.
+    BitSet undecidedStages = collector.getUndecidedStages();
     BitSet missingIndexes = getMissingIndexes();
     if (!missingIndexes.isEmpty()) {
       throw StagewriteException.of(
@@ -375,8 +383,15 @@ public final class Committer {
           "Commit of job '%s' refused: %d of %d batches are not staged: %s",
           job.getId(),
           missingIndexes.cardinality(),
-          job.getPlan().batchCount(),
+          missingIndexes.cardinality() + getStagedTotals().batchCount(),
           formatIndexes(missingIndexes));
+    }
+    if (!undecidedStages.isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.FRAGMENTS_MISSING,
+          "Commit of job '%s' refused: the batches of these stages are not decided yet: %s",
+          job.getId(),
+          formatIndexes(undecidedStages));
     }
     return collector.getRecords();
   }

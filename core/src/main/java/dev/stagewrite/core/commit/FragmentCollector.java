@@ -3,26 +3,27 @@ package dev.stagewrite.core.commit;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,9 +45,7 @@ final class FragmentCollector {
    * One range, with the work that must be acknowledged before anything may refer to its manifests.
    */
   private final class Range {
-    final int index;
-    final int firstBatchIndex;
-    final int endBatchIndex;
+    final BatchRange batches;
     final Map<Location, byte[]> unwrittenFiles = new ConcurrentSkipListMap<>();
     final Map<Location, Long> uncheckedSizes = new ConcurrentSkipListMap<>();
     final AtomicBoolean isRecordStarted = new AtomicBoolean();
@@ -57,12 +56,9 @@ final class FragmentCollector {
 
     volatile StagedTotals totals = StagedTotals.ZERO;
 
-    Range(int index) {
-      this.index = index;
-      firstBatchIndex = index * plan.rangeSize();
-      endBatchIndex = Math.min(plan.batchCount(), firstBatchIndex + plan.rangeSize());
-      builder =
-          new RangeBuilder(job, endBatchIndex - firstBatchIndex, unwrittenFiles, bufferedBytes);
+    Range(BatchRange batches) {
+      this.batches = batches;
+      builder = new RangeBuilder(job, batches, unwrittenFiles, bufferedBytes);
     }
 
     long getBufferedBytes() {
@@ -82,25 +78,62 @@ final class FragmentCollector {
   private final Table table;
   private final JobPlan plan;
   private final AtomicLong bufferedBytes = new AtomicLong();
-  private final List<Range> ranges;
+  private final NavigableMap<Integer, Range> rangesByFirstIndex = new ConcurrentSkipListMap<>();
+  private final Collection<Range> ranges = rangesByFirstIndex.values();
+
+  /** The stages whose batches are not yet in {@code ranges}, for lack of their stage records. */
+  private final BitSet undecidedStages = new BitSet();
+
   private final BitSet missingIndexes = new BitSet();
-  private volatile int missingCount;
+  private int missingBatchCount;
 
   FragmentCollector(Job job) {
     this.job = job;
     this.table = job.getTable();
     this.plan = job.getPlan();
-    this.ranges = IntStream.range(0, plan.countRanges()).mapToObj(Range::new).toList();
-    missingIndexes.set(0, plan.batchCount());
-    missingCount = plan.batchCount();
+    undecidedStages.set(0, plan.stages().size());
   }
 
   synchronized BitSet getMissingIndexes() {
+    addDecidedStages();
     return (BitSet) missingIndexes.clone();
   }
 
-  int getMissingCount() {
-    return missingCount;
+  synchronized BitSet getUndecidedStages() {
+    addDecidedStages();
+    return (BitSet) undecidedStages.clone();
+  }
+
+  /** Returns the number of missing records: of batches, and of stages. */
+  synchronized int getMissingCount() {
+    addDecidedStages();
+    return missingBatchCount + undecidedStages.cardinality();
+  }
+
+  synchronized boolean isStageComplete(int stageIndex) {
+    addDecidedStages();
+    Stage stage = plan.stages().get(stageIndex);
+    int missingIndex = missingIndexes.nextSetBit(stage.firstBatchIndex());
+    return !undecidedStages.get(stageIndex)
+        && (missingIndex < 0
+            || missingIndex >= stage.firstBatchIndex() + stage.reservedBatchCount());
+  }
+
+  /** Extends the expected set by the stage records that the job has read. It sends no request. */
+  private synchronized void addDecidedStages() {
+    for (int index = undecidedStages.nextSetBit(0);
+        index >= 0;
+        index = undecidedStages.nextSetBit(index + 1)) {
+      OptionalInt batchCount = job.getKnownBatchCount(index);
+      if (batchCount.isPresent()) {
+        for (BatchRange batches : BatchRange.listRanges(job, index, batchCount.getAsInt())) {
+          rangesByFirstIndex.put(batches.firstBatchIndex(), new Range(batches));
+          missingIndexes.set(batches.firstBatchIndex(), batches.endBatchIndex());
+          missingBatchCount += batches.countBatches();
+        }
+        undecidedStages.clear(index);
+      }
+    }
   }
 
   synchronized StagedTotals getTotals() {
@@ -109,11 +142,16 @@ final class FragmentCollector {
         .reduce(StagedTotals.ZERO, StagedTotals::addTotals);
   }
 
-  int[] getUnfinishedRangeIndexes() {
+  int countRanges() {
+    return ranges.size();
+  }
+
+  List<BatchRange> getUnfinishedRanges() {
+    addDecidedStages();
     return ranges.stream()
         .filter(range -> range.record == null)
-        .mapToInt(range -> range.index)
-        .toArray();
+        .map(range -> range.batches)
+        .toList();
   }
 
   /**
@@ -145,6 +183,7 @@ final class FragmentCollector {
   /** Checks the files of a registered fragment, and writes the manifests that are ready. */
   void checkFiles(Fragment fragment) {
     Range range = getRange(fragment);
+    int missingCount = getMissingCount();
     // After the last batch, the commit sends the pending requests together with its own.
     if (missingCount == 0) {
       return;
@@ -157,7 +196,7 @@ final class FragmentCollector {
         && range.isRecordStarted.compareAndSet(false, true)) {
       getParallelism().executor().execute(() -> storeRange(range));
     }
-    if (missingCount <= plan.rangeSize() && ranges.size() > 1 && job.getSpec().isPartitioned()) {
+    if (missingCount <= plan.rangeSize() && job.getSpec().isPartitioned()) {
       flushNearlyFinishedRange();
     }
     if (bufferedBytes.get() > BUFFER_LIMIT_BYTES) {
@@ -172,9 +211,13 @@ final class FragmentCollector {
     }
   }
 
-  /** Takes a stored record in place of the fragments of an unfinished range. */
-  void adoptRange(int rangeIndex, RangeRecord record) {
-    Range range = ranges.get(rangeIndex);
+  /**
+   * Takes a stored record instead of the fragments of an unfinished range. Throws CORRUPT_DATA or
+   * OBJECT_CHANGED, and changes nothing, unless its manifests are intact.
+   */
+  void adoptRange(BatchRange batches, RangeRecord record) {
+    getParallelism().limitTo(4).forEach(record.manifests(), this::checkManifest);
+    Range range = requireNonNull(rangesByFirstIndex.get(batches.firstBatchIndex()));
     synchronized (range) {
       if (range.record == null) {
         bufferedBytes.addAndGet(-range.getBufferedBytes());
@@ -191,9 +234,13 @@ final class FragmentCollector {
    * do not delay the commit.
    */
   private void flushNearlyFinishedRange() {
+    if (ranges.stream().filter(range -> plan.isPublished(range.batches.endBatchIndex() - 1)).count()
+        < 2) {
+      return;
+    }
     for (Range range : ranges) {
       if (range.record == null
-          && 10L * range.totals.batchCount() >= 9L * (range.endBatchIndex - range.firstBatchIndex)
+          && 10L * range.totals.batchCount() >= 9L * range.batches.countBatches()
           && range.isFlushedBeforeEnd.compareAndSet(false, true)) {
         synchronized (range) {
           range.flushEntries();
@@ -205,7 +252,8 @@ final class FragmentCollector {
   }
 
   private Range getRange(Fragment fragment) {
-    return ranges.get(fragment.batchIndex() / plan.rangeSize());
+    addDecidedStages();
+    return requireNonNull(rangesByFirstIndex.floorEntry(fragment.batchIndex())).getValue();
   }
 
   /** Encodes a fragment, and adds its file checks to the pending requests. It sends no request. */
@@ -216,7 +264,12 @@ final class FragmentCollector {
       if (builder == null || !builder.addFragment(fragment)) {
         return;
       }
-      fragment.files().forEach(file -> range.uncheckedSizes.put(file.location(), file.sizeBytes()));
+      // Exchange data may have been released (rule 15).
+      if (plan.isPublished(fragment.batchIndex())) {
+        fragment
+            .files()
+            .forEach(file -> range.uncheckedSizes.put(file.location(), file.sizeBytes()));
+      }
       builder
           .finishIfComplete()
           .ifPresentOrElse(
@@ -227,14 +280,14 @@ final class FragmentCollector {
   private synchronized void countFragment(Range range, Fragment fragment) {
     range.totals = range.totals.addTotals(StagedTotals.of(plan, fragment));
     missingIndexes.clear(fragment.batchIndex());
-    missingCount--;
+    missingBatchCount--;
   }
 
   private synchronized void finishRange(Range range, RangeRecord record) {
     range.record = record;
     range.builder = null;
-    missingIndexes.clear(range.firstBatchIndex, range.endBatchIndex);
-    missingCount -= record.totals().batchCount() - range.totals.batchCount();
+    missingIndexes.clear(range.batches.firstBatchIndex(), range.batches.endBatchIndex());
+    missingBatchCount -= record.totals().batchCount() - range.totals.batchCount();
     range.totals = record.totals();
   }
 
@@ -248,12 +301,25 @@ final class FragmentCollector {
             .isEmpty()) {
       throw StagewriteException.of(
           ErrorCode.OBJECT_CHANGED,
-          "Staged file %s is missing or does not have sizeBytes=%d, so job '%s' cannot commit",
+          "Staged file %s is missing or does not have sizeBytes=%d, so job '%s' cannot commit. %s",
           location,
           sizeBytes,
-          job.getId());
+          job.getId(),
+          Job.RESTART_ADVICE);
     }
     range.uncheckedSizes.remove(location);
+  }
+
+  private void checkManifest(ManifestDescriptor manifest) {
+    if (table.getLayout().getManifestPrefix(job.getId()).relativize(manifest.location()).isEmpty()
+        || table.getStore().readObject(manifest.location()).length != manifest.sizeBytes()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Manifest %s is not in table %s or does not have sizeBytes=%d",
+          manifest.location(),
+          table.getLocation(),
+          manifest.sizeBytes());
+    }
   }
 
   /** Writes the manifests of an unfinished range, unless another thread is doing so. */
@@ -287,18 +353,14 @@ final class FragmentCollector {
       if (plan.isDeterministic()) {
         // A record that another committer wrote first describes the same files, so the result does
         // not matter.
-        table
-            .getStore()
-            .putObject(
-                table.getLayout().getRangeRecord(job.getId(), range.index),
-                Payload.of(Json.encodeRecord(requireNonNull(range.record))),
-                WriteCondition.IF_ABSENT);
+        RangeRecord.FORMAT.createRecord(
+            table.getStore(), range.batches.recordLocation(), requireNonNull(range.record));
       }
     } catch (StagewriteException e) {
       LOGGER.warn(
           "job={} range={} was not stored early; the commit writes it: {}",
           job.getId(),
-          range.index,
+          range.batches.recordLocation(),
           e.getMessage());
     }
   }

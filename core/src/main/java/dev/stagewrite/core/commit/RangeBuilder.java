@@ -43,7 +43,7 @@ final class RangeBuilder {
   private record Entry(DataFile file, int crc32c) {}
 
   private final Job job;
-  private final int batchCount;
+  private final BatchRange range;
   private final BitSet addedOffsets = new BitSet();
   private final List<Entry> unsortedEntries = new ArrayList<>();
   private final List<ManifestDescriptor> manifests = new ArrayList<>();
@@ -55,26 +55,29 @@ final class RangeBuilder {
   private volatile long bufferedBytes;
 
   /**
-   * Creates the builder of a range of {@code batchCount} batches.
+   * Creates the builder of {@code range}.
    *
    * @param unwrittenFiles receives the encoded files; must be thread-safe
    * @param jobBufferedBytes the sum of {@link #getBufferedBytes} over the job's builders
    */
   RangeBuilder(
-      Job job, int batchCount, Map<Location, byte[]> unwrittenFiles, AtomicLong jobBufferedBytes) {
+      Job job,
+      BatchRange range,
+      Map<Location, byte[]> unwrittenFiles,
+      AtomicLong jobBufferedBytes) {
     this.job = job;
-    this.batchCount = batchCount;
+    this.range = range;
     this.unwrittenFiles = unwrittenFiles;
     this.jobBufferedBytes = jobBufferedBytes;
   }
 
   /** Adds a fragment unless its batch was added before, and returns whether it did. */
   synchronized boolean addFragment(Fragment fragment) {
-    int offset = fragment.batchIndex() % job.getPlan().rangeSize();
+    int offset = fragment.batchIndex() - range.firstBatchIndex();
     if (addedOffsets.get(offset)) {
       return false;
     }
-    if (fragment.batchIndex() >= job.getPlan().intermediateBatchCount()) {
+    if (job.getPlan().isPublished(fragment.batchIndex())) {
       // Converted first, so that an invalid file leaves the range unchanged.
       List<Entry> entries =
           fragment.files().stream()
@@ -99,7 +102,7 @@ final class RangeBuilder {
 
   /** Returns the range's record if every batch was added. */
   synchronized Optional<RangeRecord> finishIfComplete() {
-    if (totals.batchCount() < batchCount) {
+    if (totals.batchCount() < range.countBatches()) {
       return Optional.empty();
     }
     flushEntries();

@@ -1,5 +1,6 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,4 +14,6 @@ import org.jspecify.annotations.Nullable;
 record RangeRecord(
     List<ManifestDescriptor> manifests,
     StagedTotals totals,
-    List<List<@Nullable ByteBuffer>> partitions) {}
+    List<List<@Nullable ByteBuffer>> partitions) {
+  static final RecordFormat<RangeRecord> FORMAT = RecordFormat.of("range", RangeRecord.class, 2);
+}

@@ -13,7 +13,7 @@ public record StagedTotals(int batchCount, long rowCount, long fileCount, long s
 
   /** Returns the totals of one batch. */
   public static StagedTotals of(JobPlan plan, Fragment fragment) {
-    return fragment.batchIndex() < plan.intermediateBatchCount()
+    return !plan.isPublished(fragment.batchIndex())
         ? new StagedTotals(1, 0, 0, 0)
         : new StagedTotals(
             1, fragment.sumRowCounts(), fragment.files().size(), fragment.sumSizeBytes());

@@ -2,22 +2,27 @@ package dev.stagewrite.core.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.Json;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
-import dev.stagewrite.core.storage.Location;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads a job's range records and fragment records by key. It writes nothing. */
+/** Reads a job's stage records, range records and fragment records by key. It writes nothing. */
 public final class StagingReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingReader.class);
   private static final int REQUEST_CONCURRENCY = 1024;
 
   /**
@@ -28,7 +33,9 @@ public final class StagingReader {
 
   private final Job job;
 
-  /** What is staged, and the batches that are not. */
+  /**
+   * What is staged, and the batches that are not. A stage without its record has no batches yet.
+   */
   public record Progress(StagedTotals totals, BitSet missingIndexes) {}
 
   public StagingReader(Job job) {
@@ -39,7 +46,12 @@ public final class StagingReader {
   public Progress readProgress() {
     JobPlan plan = job.getPlan();
     BitSet missingIndexes = new BitSet();
-    missingIndexes.set(0, plan.batchCount());
+    readStageRecords();
+    List<BatchRange> ranges = new ArrayList<>();
+    for (int index = 0; index < plan.stages().size(); index++) {
+      ranges.addAll(BatchRange.listRanges(job, index, job.getKnownBatchCount(index).orElse(0)));
+    }
+    ranges.forEach(range -> missingIndexes.set(range.firstBatchIndex(), range.endBatchIndex()));
     AtomicReference<StagedTotals> totals = new AtomicReference<>(StagedTotals.ZERO);
     BiConsumer<Integer, StagedTotals> addBatches =
         (firstIndex, added) -> {
@@ -49,8 +61,7 @@ public final class StagingReader {
           }
         };
     readRanges(
-        IntStream.range(0, plan.countRanges()).toArray(),
-        (rangeIndex, range) -> addBatches.accept(rangeIndex * plan.rangeSize(), range.totals()));
+        ranges, (range, record) -> addBatches.accept(range.firstBatchIndex(), record.totals()));
     readFragments(
         missingIndexes,
         index -> null,
@@ -58,22 +69,42 @@ public final class StagingReader {
     return new Progress(requireNonNull(totals.get()), missingIndexes);
   }
 
-  /** Passes each existing record to {@code consumer}, concurrently. */
-  void readRanges(int[] rangeIndexes, BiConsumer<Integer, RangeRecord> consumer) {
+  /** Reads the stage records that the job has not cached. */
+  void readStageRecords() {
     getWideParallelism(job)
-        .forEachIndex(
-            rangeIndexes.length,
-            offset -> {
-              Location location =
-                  job.getTable().getLayout().getRangeRecord(job.getId(), rangeIndexes[offset]);
-              job.getTable()
-                  .getStore()
-                  .getObject(location)
-                  .ifPresent(
-                      object ->
-                          consumer.accept(
-                              rangeIndexes[offset],
-                              Json.decodeRecord(object.content(), RangeRecord.class, location)));
+        .forEach(
+            IntStream.range(0, job.getPlan().stages().size())
+                .filter(index -> job.getKnownBatchCount(index).isEmpty())
+                .boxed()
+                .toList(),
+            job::findStageRecord);
+  }
+
+  /**
+   * Passes each existing record to {@code consumer}, concurrently. A range is skipped if its record
+   * is damaged or {@code consumer} finds a damaged or missing file, because its fragment records
+   * hold the same information (rule 24).
+   */
+  void readRanges(List<BatchRange> ranges, BiConsumer<BatchRange, RangeRecord> consumer) {
+    getWideParallelism(job)
+        .forEach(
+            ranges,
+            range -> {
+              try {
+                RangeRecord.FORMAT
+                    .findRecord(job.getTable().getStore(), range.recordLocation())
+                    .ifPresent(record -> consumer.accept(range, record));
+              } catch (StagewriteException e) {
+                if (e.getCode() != ErrorCode.CORRUPT_DATA
+                    && e.getCode() != ErrorCode.OBJECT_CHANGED) {
+                  throw e;
+                }
+                LOGGER.warn(
+                    "job={} ignores the range record {}: {}",
+                    job.getId(),
+                    range.recordLocation(),
+                    e.getMessage());
+              }
             });
   }
 
@@ -93,10 +124,11 @@ public final class StagingReader {
   }
 
   private int[] interleaveRanges(BitSet indexes) {
-    int rangeSize = Math.min(job.getPlan().rangeSize(), job.getPlan().batchCount());
+    int[] sorted = indexes.stream().toArray();
+    int rangeSize = Math.min(job.getPlan().rangeSize(), sorted.length);
     int groupSize = rangeSize * INTERLEAVED_RANGE_COUNT;
     IntStream.Builder order = IntStream.builder();
-    for (int groupStart = 0; groupStart < indexes.length(); groupStart += groupSize) {
+    for (int groupStart = 0; groupStart < sorted.length; groupStart += groupSize) {
       for (int position = 0; position < groupSize; position++) {
         order.add(
             groupStart
@@ -104,7 +136,11 @@ public final class StagingReader {
                 + position / INTERLEAVED_RANGE_COUNT);
       }
     }
-    return order.build().filter(indexes::get).toArray();
+    return order
+        .build()
+        .filter(position -> position < sorted.length)
+        .map(position -> sorted[position])
+        .toArray();
   }
 
   /** Returns the parallelism for many small requests, whose time is latency alone. */

@@ -72,7 +72,8 @@ final class VersionBuilder {
             totals.batchCount(),
             totals.rowCount(),
             totals.fileCount(),
-            totals.sizeBytes());
+            totals.sizeBytes(),
+            countRemovedRows(job, head, manifests, version));
     Snapshot parent =
         head == null || job.getPlan().mode() == WriteMode.OVERWRITE
             ? null
@@ -98,6 +99,17 @@ final class VersionBuilder {
         () -> ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
     files.put(metadataFile, () -> editor.encodeMetadata(metadataFile));
     return new Candidate(files, update, result);
+  }
+
+  private static long countRemovedRows(
+      Job job, @Nullable TableHead head, List<ManifestDescriptor> manifests, long version) {
+    if (head != null && job.getPlan().mode() == WriteMode.OVERWRITE) {
+      return Long.parseLong(head.metadata().currentSnapshot().summary().get("total-records"));
+    }
+    return manifests.stream()
+        .filter(manifest -> manifest.sequenceNumber() == version)
+        .mapToLong(ManifestDescriptor::deletedRowCount)
+        .sum();
   }
 
   private static Map<String, String> summarizeVersion(

@@ -2,7 +2,7 @@ package dev.stagewrite.core.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt {
   private final Job job;
   private final int batchIndex;
+  private final StageLayout layout;
   private final @Nullable String generation;
   private final String id;
   private final AtomicInteger startedFileCount = new AtomicInteger();
@@ -31,6 +32,7 @@ public final class Attempt {
   Attempt(Job job, int batchIndex, @Nullable String generation) {
     this.job = job;
     this.batchIndex = batchIndex;
+    this.layout = job.getStageLayout(job.getPlan().getStageIndex(batchIndex));
     this.generation = generation;
     this.id = job.getTable().getEnvironment().generateUuid();
   }
@@ -45,10 +47,7 @@ public final class Attempt {
 
   /** Uploads one Parquet file. After a failure the attempt can no longer be staged. */
   public StagedFile writeFile(Payload payload, FileMetrics metrics) {
-    Location location =
-        job.getTable()
-            .getLayout()
-            .getDataFile(job.getId(), batchIndex, id, startedFileCount.getAndIncrement());
+    Location location = layout.getFile(batchIndex, id, startedFileCount.getAndIncrement());
     if (isSealed) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
@@ -56,7 +55,7 @@ public final class Attempt {
           location,
           batchIndex);
     }
-    boolean isDataFile = batchIndex >= job.getPlan().intermediateBatchCount();
+    boolean isDataFile = layout.isPublished();
     if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
       throw StagewriteException.ofInvalidInput(
           "A file of batch %d has %d partition values; expected %d",
@@ -97,13 +96,12 @@ public final class Attempt {
           writtenFiles.size(),
           startedFileCount.get());
     }
-    Fragment fragment = new Fragment(batchIndex, generation, id, writtenFiles, producer);
-    Location location =
-        job.getTable().getLayout().getFragmentRecord(job.getId(), batchIndex, generation);
-    return job.getTable()
-            .getStore()
-            .putObject(location, Payload.of(Json.encodeRecord(fragment)), WriteCondition.IF_ABSENT)
-            .isPresent()
+    Fragment fragment =
+        new Fragment(batchIndex, layout.generation(), generation, id, writtenFiles, producer);
+    RecordFormat<Fragment> format =
+        layout.generation() == 0 ? Fragment.FORMAT.toVersion1() : Fragment.FORMAT;
+    return format.createRecord(
+            job.getTable().getStore(), layout.getFragmentRecord(batchIndex, generation), fragment)
         ? Optional.of(fragment)
         : job.findFragment(batchIndex, generation);
   }

@@ -6,22 +6,38 @@ import dev.stagewrite.core.table.TableHead;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
 
-/** A published version, and the rows and files that its job added. */
+/**
+ * A published version, and the rows and files that its job added.
+ *
+ * @param removedRowCount the rows of the previous version that the job replaced; null if release
+ *     0.1.0 published it
+ */
 public record CommitResult(
-    String jobId, long version, int batchCount, long rowCount, long fileCount, long sizeBytes) {
+    String jobId,
+    long version,
+    int batchCount,
+    long rowCount,
+    long fileCount,
+    long sizeBytes,
+    @Nullable Long removedRowCount) {
+  // A full overwrite has no parent, so Iceberg's deleted-records does not apply to it.
+  private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
 
   /** Reads the result from the summary of the job's snapshot. */
   public static CommitResult of(Snapshot snapshot) {
     Function<String, String> property = name -> requireNonNull(snapshot.summary().get(name), name);
+    String removedRowCount = snapshot.summary().get(REMOVED_ROW_COUNT_PROPERTY);
     return new CommitResult(
         property.apply(TableHead.JOB_ID_PROPERTY),
         snapshot.sequenceNumber(),
         Integer.parseInt(property.apply(BATCH_COUNT_PROPERTY)),
         Long.parseLong(property.apply("added-records")),
         Long.parseLong(property.apply("added-data-files")),
-        Long.parseLong(property.apply("added-files-size")));
+        Long.parseLong(property.apply("added-files-size")),
+        removedRowCount == null ? null : Long.valueOf(removedRowCount));
   }
 
   /** Returns the snapshot summary properties that {@link #of} reads. */
@@ -36,6 +52,8 @@ public record CommitResult(
         "added-data-files",
         String.valueOf(fileCount),
         "added-files-size",
-        String.valueOf(sizeBytes));
+        String.valueOf(sizeBytes),
+        REMOVED_ROW_COUNT_PROPERTY,
+        String.valueOf(requireNonNull(removedRowCount)));
   }
 }

@@ -1,6 +1,9 @@
 package dev.stagewrite.core.job;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.RecordFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,19 +11,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The record of one batch: all files of the attempt that was staged first.
  *
- * @param generation null for a deterministic producer
+ * @param stageGeneration the generation of the batch's stage; 0 in a job of format version 1
+ * @param generation the attempt's generation; null for a deterministic producer
  * @param producer what the producer passes to later batches, if anything
  */
 public record Fragment(
     int batchIndex,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long stageGeneration,
     @Nullable String generation,
     String attemptId,
     List<StagedFile> files,
     @Nullable JsonNode producer) {
+  public static final RecordFormat<Fragment> FORMAT =
+      RecordFormat.of("fragment", Fragment.class, 2);
+
   /** Refuses a damaged record, in which a required field is missing. */
   public Fragment {
     Objects.requireNonNull(attemptId, "attemptId is missing");
-    Objects.requireNonNull(files, "files is missing");
+    files = List.copyOf(Objects.requireNonNull(files, "files is missing"));
   }
 
   /** Returns the number of rows in all files. */

@@ -15,21 +15,55 @@ import java.util.Map;
  * @param readsTable whether the output depends on the table itself, which forbids a rebase
  * @param isDeterministic false if two attempts of a batch may cover different rows; such attempts
  *     are staged under a generation
- * @param intermediateBatchCount the number of leading batches whose files only feed later batches
- *     and are not published
+ * @param stages in topological order
  * @param producer the producer's own description of the job; the protocol only stores it
- * @param batchInputs one description for each batch; its size is the batch count
  * @param attachments named files that are stored with the plan
+ * @param properties the table properties that the commit sets
  */
 public record JobDefinition(
     WriteMode mode,
     TableDefinition definition,
     boolean readsTable,
     boolean isDeterministic,
-    int intermediateBatchCount,
+    List<StageDefinition> stages,
     JsonNode producer,
-    List<?> batchInputs,
-    Map<String, Payload> attachments) {
+    Map<String, Payload> attachments,
+    Map<String, String> properties) {
+  /** Copies the caller's collections. */
+  public JobDefinition {
+    stages = List.copyOf(stages);
+    producer = producer.deepCopy();
+    attachments = Map.copyOf(attachments);
+    properties = Map.copyOf(properties);
+  }
+
+  /**
+   * Defines a job of one stage, or of two if {@code intermediateBatchCount} is positive.
+   *
+   * @param intermediateBatchCount the number of leading batches whose files only feed later batches
+   *     and are not published
+   * @param batchInputs one description for each batch; its size is the batch count
+   */
+  public JobDefinition(
+      WriteMode mode,
+      TableDefinition definition,
+      boolean readsTable,
+      boolean isDeterministic,
+      int intermediateBatchCount,
+      JsonNode producer,
+      List<?> batchInputs,
+      Map<String, Payload> attachments) {
+    this(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        defineStages(batchInputs, intermediateBatchCount),
+        producer,
+        attachments,
+        Map.of());
+  }
+
   /**
    * Returns a definition for a deterministic producer that identifies its batches by index alone.
    */
@@ -41,7 +75,42 @@ public record JobDefinition(
         true,
         0,
         Json.MAPPER.createObjectNode(),
-        Collections.nCopies(batchCount, Map.of()),
+        Collections.nCopies(PlanWriter.checkBatchCount(batchCount), Map.of()),
         Map.of());
+  }
+
+  /** Returns a copy whose commit sets {@code newProperties}. */
+  public JobDefinition withProperties(Map<String, String> newProperties) {
+    return new JobDefinition(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        stages,
+        producer,
+        attachments,
+        newProperties);
+  }
+
+  /** Returns the batch descriptions of all stages. */
+  public List<?> batchInputs() {
+    return stages.stream().flatMap(stage -> stage.batchInputs().stream()).toList();
+  }
+
+  /** Returns the number of batch descriptions in the stages that are not published. */
+  public int intermediateBatchCount() {
+    return stages.stream()
+        .filter(stage -> !stage.isPublished())
+        .mapToInt(stage -> stage.batchInputs().size())
+        .sum();
+  }
+
+  private static List<StageDefinition> defineStages(List<?> inputs, int intermediateCount) {
+    return intermediateCount == 0
+        ? List.of(StageDefinition.ofFixed(inputs, List.of(), true))
+        : List.of(
+            StageDefinition.ofFixed(inputs.subList(0, intermediateCount), List.of(), false),
+            StageDefinition.ofFixed(
+                inputs.subList(intermediateCount, inputs.size()), List.of(0), true));
   }
 }

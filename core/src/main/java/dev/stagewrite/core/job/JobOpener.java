@@ -2,10 +2,7 @@ package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.time.Duration;
@@ -19,8 +16,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +24,9 @@ public final class JobOpener {
   /** The maximum number of batches in one job. */
   public static final int MAXIMUM_BATCH_COUNT = 10_000_000;
 
-  private static final int CHUNK_SIZE = 1000;
+  /** The maximum sum of the index ranges that the stages of one job reserve. */
+  public static final int MAXIMUM_RESERVED_BATCH_COUNT = 100_000_000;
+
   private static final int DEFAULT_RANGE_SIZE = 1000;
   private static final Duration DEFAULT_DEADLINE = Duration.ofDays(7);
   private final Table table;
@@ -84,22 +81,10 @@ public final class JobOpener {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     JobState state = stateMachine.findState().map(JobStateMachine.Observation::state).orElse(null);
     if (state == null) {
-      Job job = writePlan(jobId, options, planner);
-      long nowMillis = table.getEnvironment().clock().millis();
-      state =
-          new JobState(
-              JobState.Status.OPEN,
-              1,
-              job.getPlanId(),
-              hashPlan(job),
-              hashOptions(options),
-              nowMillis,
-              nowMillis + deadline.toMillis(),
-              null,
-              null,
-              null);
+      PlanWriter.WrittenPlan plan = writePlan(jobId, options, planner);
+      state = createOpenState(plan, 1);
       if (stateMachine.writeState(null, state).isPresent()) {
-        return new OpenedJob(state, job);
+        return new OpenedJob(state, new Job(table, jobId, state, plan.plan()));
       }
       state = stateMachine.readState().state();
     }
@@ -107,27 +92,39 @@ public final class JobOpener {
   }
 
   /**
-   * Opens a job as {@link #openJob} does, but gives a new plan to an unfinished job whose producer
-   * is not deterministic. The committers of its earlier plans are refused from then on. The
-   * producer must use generations that no earlier plan used.
+   * Opens a job as {@link #openJob} does, but gives an unfinished job a new plan and new
+   * generations (rule 16). Nothing of its earlier plans is published afterwards. An ended job is
+   * only reported. It does not depend on the earlier plan, so it also recovers a damaged job.
    */
-  public OpenedJob replanJob(String jobId, Map<String, String> options, Planner planner) {
+  public OpenedJob restartJob(String jobId, Map<String, String> options, Planner planner) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
-    Job newJob = null;
+    PlanWriter.WrittenPlan plan = null;
     while (stateMachine.findState().isPresent()) {
       JobStateMachine.Observation current = stateMachine.resolveState();
-      OpenedJob opened = resumeJob(jobId, options, current.state());
-      Job storedJob = opened.job();
-      if (storedJob == null
-          || storedJob.getPlan().isDeterministic()
-          || (newJob != null && newJob.getPlanId().equals(storedJob.getPlanId()))) {
-        return opened;
+      JobState state = current.state();
+      if (state.hasEnded()
+          || !state.optionsHash().equals(hashOptions(options))
+          || (plan != null && plan.id().equals(state.planId()))) {
+        return resumeJob(jobId, options, state);
       }
-      newJob = newJob != null ? newJob : writePlan(jobId, options, planner);
-      stateMachine.writeState(
-          current, current.state().toPlan(newJob.getPlanId(), hashPlan(newJob)));
+      plan = plan != null ? plan : writePlan(jobId, options, planner);
+      stateMachine.writeState(current, createOpenState(plan, state.revision() + 1));
     }
     return openJob(jobId, options, planner);
+  }
+
+  /**
+   * Restarts an unfinished job whose producer is not deterministic, and opens any other job as
+   * {@link #openJob} does.
+   */
+  public OpenedJob replanJob(String jobId, Map<String, String> options, Planner planner) {
+    return new JobStateMachine(table, jobId)
+            .findState()
+            .map(found -> resumeJob(jobId, options, found.state()).job())
+            .filter(job -> !job.getPlan().isDeterministic())
+            .isPresent()
+        ? restartJob(jobId, options, planner)
+        : openJob(jobId, options, planner);
   }
 
   private OpenedJob resumeJob(String jobId, Map<String, String> options, JobState state) {
@@ -153,79 +150,33 @@ public final class JobOpener {
     return new OpenedJob(state, job);
   }
 
-  private Job writePlan(String jobId, Map<String, String> options, Planner planner) {
+  private PlanWriter.WrittenPlan writePlan(
+      String jobId, Map<String, String> options, Planner planner) {
     Optional<TableHead> head = table.findHead();
-    JobDefinition definition = planner.defineJob(head);
-    String planId = table.getEnvironment().generateUuid();
-    JobPlan plan =
-        writePlanFiles(
-            jobId, planId, options, definition, head.map(TableHead::getCurrentVersion).orElse(0L));
-    return new Job(table, jobId, planId, plan);
+    return new PlanWriter(table, rangeSize)
+        .writePlan(
+            jobId,
+            options,
+            planner.defineJob(head),
+            head.map(TableHead::getCurrentVersion).orElse(0L));
   }
 
-  private static String hashPlan(Job job) {
-    return Digests.computeSha256(Json.encodeRecord(job.getPlan()));
-  }
-
-  private JobPlan writePlanFiles(
-      String jobId,
-      String planId,
-      Map<String, String> options,
-      JobDefinition definition,
-      long baseVersion) {
-    List<?> inputs = definition.batchInputs();
-    if (inputs.size() > MAXIMUM_BATCH_COUNT) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' has batchCount=%d; the limit is %d", jobId, inputs.size(), MAXIMUM_BATCH_COUNT);
-    }
-    Location prefix = table.getLayout().getPlanPrefix(jobId, planId);
-    Parallelism parallelism = table.getEnvironment().parallelism();
-    parallelism.forEach(
-        List.copyOf(new TreeMap<>(definition.attachments()).entrySet()),
-        entry ->
-            table
-                .getStore()
-                .putObject(
-                    Job.getAttachmentLocation(prefix, entry.getKey()),
-                    entry.getValue(),
-                    WriteCondition.NONE));
-    // The first chunk is written together with the header, which saves a small job one round trip.
-    Map<Location, byte[]> lastFiles = new ConcurrentSkipListMap<>();
-    List<String> chunkHashes =
-        parallelism.map(
-            IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
-            chunkIndex -> {
-              byte[] content =
-                  Json.encodeRecord(
-                      inputs.subList(
-                          chunkIndex * CHUNK_SIZE,
-                          Math.min(inputs.size(), (chunkIndex + 1) * CHUNK_SIZE)));
-              Location location = Job.getChunkLocation(prefix, chunkIndex);
-              if (chunkIndex == 0) {
-                lastFiles.put(location, content);
-              } else {
-                table.writeFile(location, content);
-              }
-              return Digests.computeSha256(content);
-            });
-    JobPlan plan =
-        new JobPlan(
-            new TreeMap<>(options),
-            definition.mode(),
-            definition.definition(),
-            baseVersion,
-            definition.readsTable(),
-            definition.isDeterministic(),
-            inputs.size(),
-            definition.intermediateBatchCount(),
-            rangeSize,
-            CHUNK_SIZE,
-            chunkHashes,
-            definition.producer());
-    lastFiles.put(Job.getHeaderLocation(prefix), Json.encodeRecord(plan));
-    parallelism.forEach(
-        List.copyOf(lastFiles.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
-    return plan;
+  private JobState createOpenState(PlanWriter.WrittenPlan plan, long revision) {
+    long nowMillis = table.getEnvironment().clock().millis();
+    return new JobState(
+        JobState.Status.OPEN,
+        revision,
+        plan.id(),
+        plan.hash(),
+        plan.plan().stages().stream().map(stage -> Job.drawGeneration(table)).toList(),
+        hashOptions(plan.plan().options()),
+        nowMillis,
+        nowMillis + deadline.toMillis(),
+        null,
+        null,
+        null,
+        null,
+        false);
   }
 
   private static String hashOptions(Map<String, String> options) {

@@ -1,33 +1,109 @@
 package dev.stagewrite.core.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The stored, immutable header of a plan. {@link JobDefinition} describes the shared components.
  *
  * @param options the options that the user supplied, compared when the job id is opened again
  * @param baseVersion the table's version when the job was planned; 0 if it did not exist
+ * @param stages in topological order, with consecutive reserved index ranges from 0
  * @param rangeSize the number of consecutive batches that share a range record
- * @param chunkHashes the SHA-256 digest of each chunk of batch inputs
+ * @param chunkHashes the SHA-256 digest of each chunk of the batch inputs of all stages
  */
 public record JobPlan(
     Map<String, String> options,
     WriteMode mode,
     TableDefinition definition,
+    Map<String, String> properties,
     long baseVersion,
     boolean readsTable,
     boolean isDeterministic,
-    int batchCount,
-    int intermediateBatchCount,
+    List<Stage> stages,
     int rangeSize,
     int chunkSize,
     List<String> chunkHashes,
     JsonNode producer) {
-  /** Returns the number of ranges; the last may be shorter than {@code rangeSize}. */
-  public int countRanges() {
-    return Math.toIntExact((batchCount + (long) rangeSize - 1) / rangeSize);
+  public static final RecordFormat<JobPlan> FORMAT =
+      RecordFormat.of("plan", JobPlan.class, 2).withUpgrade(JobPlan::upgradeVersion1);
+
+  static final RecordFormat<JsonNode> CHUNK_FORMAT = RecordFormat.of("chunk", JsonNode.class, 2);
+
+  /** Returns the number of batches in the stages that need no stage record. */
+  public int batchCount() {
+    return sumBatchCounts(stages.stream());
+  }
+
+  /** Returns the part of {@link #batchCount} that is not published. */
+  public int intermediateBatchCount() {
+    return sumBatchCounts(stages.stream().filter(stage -> !stage.isPublished()));
+  }
+
+  /** Returns the stage that reserves {@code batchIndex}; any other index is invalid input. */
+  public int getStageIndex(int batchIndex) {
+    int endIndex = 0;
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      endIndex += stages.get(stageIndex).reservedBatchCount();
+      if (batchIndex >= 0 && batchIndex < endIndex) {
+        return stageIndex;
+      }
+    }
+    throw StagewriteException.ofInvalidInput(
+        "Batch index %d is out of range: the job has at most batchCount=%d", batchIndex, endIndex);
+  }
+
+  /** Returns whether the files of a batch enter the table. */
+  public boolean isPublished(int batchIndex) {
+    return stages.get(getStageIndex(batchIndex)).isPublished();
+  }
+
+  /** Returns the stages that have {@code stageIndex} as a direct dependency. */
+  public IntStream streamDependents(int stageIndex) {
+    return IntStream.range(stageIndex + 1, stages.size())
+        .filter(index -> stages.get(index).dependencies().contains(stageIndex));
+  }
+
+  /** Returns the chunk with the description of a batch, or empty if the plan has none for it. */
+  public OptionalInt findChunkIndex(int batchIndex) {
+    int stageIndex = getStageIndex(batchIndex);
+    int offset = batchIndex - stages.get(stageIndex).firstBatchIndex();
+    return offset < stages.get(stageIndex).inputCount()
+        ? OptionalInt.of(getInputIndex(stageIndex, offset) / chunkSize)
+        : OptionalInt.empty();
+  }
+
+  /** Returns the index of a stage's batch description in the concatenation of all chunks. */
+  int getInputIndex(int stageIndex, int offset) {
+    return stages.stream().limit(stageIndex).mapToInt(Stage::inputCount).sum() + offset;
+  }
+
+  private static int sumBatchCounts(Stream<Stage> stages) {
+    return stages.mapToInt(stage -> Objects.requireNonNullElse(stage.batchCount(), 0)).sum();
+  }
+
+  private static void upgradeVersion1(ObjectNode plan) {
+    int mapCount = plan.required("intermediateBatchCount").intValue();
+    int resultCount = plan.required("batchCount").intValue() - mapCount;
+    plan.putObject("properties");
+    plan.remove(List.of("batchCount", "intermediateBatchCount"));
+    plan.set(
+        "stages",
+        Json.MAPPER.valueToTree(
+            mapCount == 0
+                ? List.of(new Stage(0, resultCount, resultCount, resultCount, List.of(), true))
+                : List.of(
+                    new Stage(0, mapCount, mapCount, mapCount, List.of(), false),
+                    new Stage(mapCount, resultCount, resultCount, resultCount, List.of(0), true))));
   }
 }

@@ -1,6 +1,10 @@
 package dev.stagewrite.core.job;
 
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.table.PointerUpdate;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,29 +12,40 @@ import org.jspecify.annotations.Nullable;
  * The one mutable object of a job.
  *
  * @param revision increments on every write, so that neither content nor ETag repeats
+ * @param generations one for each stage of the plan; empty in a job of format version 1
  * @param optionsHash the digest of the options that the user supplied, which outlives the plan
  * @param deadlineMillis when cleanup may abort the job as abandoned
  * @param intent present while COMMITTING
  * @param result present once COMMITTED
  * @param abortReason present once ABORTED
+ * @param tableUuid present once COMMITTED, except in format version 1
+ * @param isExpired whether expiry may have dropped the job's version
  */
 public record JobState(
     Status status,
     long revision,
     String planId,
     String planHash,
+    List<Long> generations,
     String optionsHash,
     long openedAtMillis,
     long deadlineMillis,
     @Nullable PointerUpdate intent,
     @Nullable CommitResult result,
-    @Nullable String abortReason) {
+    @Nullable String abortReason,
+    @Nullable String tableUuid,
+    boolean isExpired) {
+  public static final RecordFormat<JobState> FORMAT =
+      RecordFormat.of("state", JobState.class, 2)
+          .withUpgrade(state -> state.put("isExpired", false).putArray("generations"));
+
   /** Refuses a damaged record, in which a required field is missing. */
   public JobState {
     Objects.requireNonNull(status, "status is missing");
     Objects.requireNonNull(planId, "planId is missing");
     Objects.requireNonNull(planHash, "planHash is missing");
     Objects.requireNonNull(optionsHash, "optionsHash is missing");
+    generations = List.copyOf(Objects.requireNonNull(generations, "generations is missing"));
     if ((status == Status.COMMITTING && intent == null)
         || (status == Status.COMMITTED && result == null)) {
       throw new IllegalArgumentException("status=" + status + " lacks its intent or result");
@@ -55,18 +70,33 @@ public record JobState(
     return createSuccessor(Status.COMMITTING, update, null, null);
   }
 
-  JobState toPlan(String newPlanId, String newPlanHash) {
+  /** Returns the generation of a stage, which is 0 in a job of format version 1. */
+  public long getGeneration(int stageIndex) {
+    return generations.isEmpty() ? 0 : generations.get(stageIndex);
+  }
+
+  /** Returns a name for the plan and all generations, which every restart changes. */
+  public String formatExecutionId() {
+    return generations.isEmpty()
+        ? planId
+        : planId + "-" + Digests.computeSha256(Json.encodeValue(generations)).substring(0, 16);
+  }
+
+  JobState toGenerations(List<Long> newGenerations) {
     return new JobState(
         Status.OPEN,
         revision + 1,
-        newPlanId,
-        newPlanHash,
+        planId,
+        planHash,
+        newGenerations,
         optionsHash,
         openedAtMillis,
         deadlineMillis,
         null,
         null,
-        null);
+        null,
+        null,
+        false);
   }
 
   JobState toOpen() {
@@ -78,7 +108,44 @@ public record JobState(
     return createSuccessor(Status.COMMITTED, null, commitResult, null);
   }
 
-  JobState toAborted(String reason) {
+  /** Returns the successor of a job that was published in the table with {@code newTableUuid}. */
+  public JobState toCommitted(CommitResult commitResult, String newTableUuid) {
+    return new JobState(
+        Status.COMMITTED,
+        revision + 1,
+        planId,
+        planHash,
+        generations,
+        optionsHash,
+        openedAtMillis,
+        deadlineMillis,
+        null,
+        commitResult,
+        null,
+        newTableUuid,
+        false);
+  }
+
+  /** Returns the successor of a committed job whose version expiry is about to drop. */
+  public JobState toExpired() {
+    return new JobState(
+        status,
+        revision + 1,
+        planId,
+        planHash,
+        generations,
+        optionsHash,
+        openedAtMillis,
+        deadlineMillis,
+        intent,
+        result,
+        abortReason,
+        tableUuid,
+        true);
+  }
+
+  /** Returns the successor of a job that will never commit. */
+  public JobState toAborted(String reason) {
     return createSuccessor(Status.ABORTED, null, null, reason);
   }
 
@@ -92,11 +159,14 @@ public record JobState(
         revision + 1,
         planId,
         planHash,
+        generations,
         optionsHash,
         openedAtMillis,
         deadlineMillis,
         update,
         commitResult,
-        reason);
+        reason,
+        null,
+        false);
   }
 }

@@ -2,7 +2,7 @@ package dev.stagewrite.core.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.Json;
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -43,7 +43,7 @@ public final class JobStateMachine {
         .map(
             object ->
                 new Observation(
-                    Json.decodeRecord(object.content(), JobState.class, location), object.etag()));
+                    JobState.FORMAT.decodeRecord(object.content(), location), object.etag()));
   }
 
   /** Reads the states of those {@code jobIds} that name an opened job, in the order of the ids. */
@@ -76,11 +76,16 @@ public final class JobStateMachine {
    * again, because a resent write may have succeeded.
    */
   public Optional<Observation> writeState(@Nullable Observation previous, JobState next) {
+    // Workers of 0.1.0 can run the batches of an unfinished job of format version 1.
+    RecordFormat<JobState> format =
+        next.generations().isEmpty() && !next.hasEnded()
+            ? JobState.FORMAT.toVersion1()
+            : JobState.FORMAT;
     return table
         .getStore()
         .putObject(
             location,
-            Payload.of(Json.encodeRecord(next)),
+            Payload.of(format.encodeRecord(next)),
             WriteCondition.ifUnchanged(previous == null ? null : previous.etag()))
         .map(etag -> new Observation(next, etag));
   }

@@ -67,7 +67,11 @@ public final class GarbageCollector {
     List<Location> jobPrefixes = new ArrayList<>();
     List<ObjectStore.IncompleteUpload> uploads = new ArrayList<>();
     for (Location prefix :
-        List.of(layout.getDataPrefix(), layout.getMetadataPrefix(), layout.getJobsPrefix())) {
+        List.of(
+            layout.getDataPrefix(),
+            layout.getMetadataPrefix(),
+            layout.getJobsPrefix(),
+            layout.getExchangePrefix())) {
       store.forEachPage(
           prefix,
           ObjectStore.Depth.CHILDREN,
@@ -237,7 +241,12 @@ public final class GarbageCollector {
         location ->
             isProbe(location)
                 || !(evidence.files().containsFile(location)
-                    || (isRetained && planPrefix.relativize(location).isPresent()));
+                    || (isRetained
+                        && (planPrefix.relativize(location).isPresent()
+                            || layout
+                                .getStageRecordPrefix(jobId)
+                                .relativize(location)
+                                .isPresent())));
     parallelism.forEach(
         getJobPrefixes(jobId),
         prefix ->
@@ -259,7 +268,8 @@ public final class GarbageCollector {
     return List.of(
         layout.getDataPrefix().resolve(jobId),
         layout.getManifestPrefix(jobId),
-        layout.getJobPrefix(jobId));
+        layout.getJobPrefix(jobId),
+        layout.getExchangePrefix().resolve(jobId));
   }
 
   /**

@@ -137,7 +137,10 @@ public final class JobInspector {
         plan == null ? null : plan.mode().getOptionValue(),
         plan == null ? null : plan.baseVersion(),
         null,
-        plan == null ? null : plan.batchCount(),
+        progress != null
+            ? Integer.valueOf(
+                progress.totals().batchCount() + progress.missingIndexes().cardinality())
+            : plan == null ? null : plan.batchCount(),
         totals == null ? null : totals.batchCount(),
         totals == null ? null : totals.rowCount(),
         totals == null ? null : totals.fileCount(),

@@ -2,9 +2,11 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import java.util.HexFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** The keys of a table. docs/formats.md describes them. */
 public record TableLayout(Location root) {
@@ -23,6 +25,20 @@ public record TableLayout(Location root) {
       throw StagewriteException.ofInvalidInput(
           "Job id '%s' is invalid: expected 1 to 128 letters, digits, dots, hyphens or underscores, starting with a letter or digit, and not the name of a metadata file",
           jobId);
+    }
+  }
+
+  /** Returns whether {@code location} is the table's root, possibly through a symbolic link. */
+  public boolean isRoot(Location location) {
+    try {
+      return location.equals(root)
+          || (location.isLocal()
+              && root.isLocal()
+              && Files.isSameFile(location.toPath(), root.toPath()));
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -60,15 +76,9 @@ public record TableLayout(Location root) {
     return getMetadataPrefix().resolve(jobId);
   }
 
-  /** Returns the key of one file of one attempt. */
-  public Location getDataFile(String jobId, int batchIndex, String attemptId, int fileIndex) {
-    return root.resolve(
-        getDataPathPrefix(jobId, batchIndex) + attemptId + "-" + fileIndex + ".parquet");
-  }
-
-  /** Returns the start of the path, relative to the table, of every file of a batch. */
-  public static String getDataPathPrefix(String jobId, int batchIndex) {
-    return "data/" + jobId + "/" + hashIndex(batchIndex) + "/" + batchIndex + "-";
+  /** Returns the prefix of exchange data, which has one child for each job. */
+  public Location getExchangePrefix() {
+    return root.resolve("_exchange");
   }
 
   /** Returns the prefix of a job's plans and records. */
@@ -86,33 +96,12 @@ public record TableLayout(Location root) {
     return getJobPrefix(jobId).resolve("plans/" + planId);
   }
 
-  /**
-   * Returns the key of a fragment record. {@code generation} is null for a deterministic producer.
-   */
-  public Location getFragmentRecord(String jobId, int batchIndex, @Nullable String generation) {
-    return getJobPrefix(jobId)
-        .resolve(
-            "fragments/"
-                + hashIndex(batchIndex)
-                + "/"
-                + batchIndex
-                + (generation == null ? "" : "-" + generation));
+  /** Returns the prefix of a job's stage records. */
+  public Location getStageRecordPrefix(String jobId) {
+    return getJobPrefix(jobId).resolve("stages");
   }
 
-  /** Returns the key of a range record. */
-  public Location getRangeRecord(String jobId, int rangeIndex) {
-    return getJobPrefix(jobId).resolve("ranges/" + rangeIndex);
-  }
-
-  /** Spreads consecutive indexes over 256 prefixes, which S3 can partition. */
-  private static String hashIndex(int index) {
-    return HexFormat.of().toHexDigits((byte) ((index * 0x9E3779B1) >>> 24));
-  }
-
-  /**
-   * Returns the key of an object in which the reducers of an exchange cache map records. Cleanup
-   * treats it as a record.
-   */
+  /** Returns the key of an exchange index in a job of format version 1. */
   public Location getExchangeIndex(String jobId, int index) {
     return getJobPrefix(jobId).resolve("exchange/" + index);
   }

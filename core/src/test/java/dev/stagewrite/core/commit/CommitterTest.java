@@ -57,7 +57,7 @@ class CommitterTest {
     IntStream.of(0, 1, 0, 2, 2)
         .forEach(index -> committer.addFragment(stageBatch(job, index, "replay")));
     assertThat(committer.commitJob())
-        .isEqualTo(new CommitResult("job", 1, 3, 3, 3, 13))
+        .isEqualTo(new CommitResult("job", 1, 3, 3, 3, 13, 0L))
         .isEqualTo(new Committer(job).commitJob());
     assertThat(fixture.readRows()).containsExactly("other", "same", "same");
   }
@@ -232,7 +232,7 @@ class CommitterTest {
                         new FileMetrics(1, file.metrics().partition(), columns, List.of())))
             .toList();
     Committer committer = new Committer(job);
-    committer.addFragment(new Fragment(0, null, "attempt", files, null));
+    committer.addFragment(new Fragment(0, job.getGeneration(0), null, "attempt", files, null));
     assertThat(fixture.listPaths("metadata/job/")).hasSize(2);
     stageBatch(job, 1, "us:1");
     committer.commitJob();

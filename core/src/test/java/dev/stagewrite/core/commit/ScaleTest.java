@@ -152,11 +152,12 @@ class ScaleTest {
               .toList();
       StagedFile file =
           new StagedFile(
-              table.getLayout().getDataFile("wide", index, "attempt", 0),
+              job.getStageLayout(0).getFile(index, "attempt", 0),
               1,
               0,
               new FileMetrics(1000, List.of(), columns, List.of()));
-      committer.addFragment(new Fragment(index, null, "attempt", List.of(file), null));
+      committer.addFragment(
+          new Fragment(index, job.getGeneration(0), null, "attempt", List.of(file), null));
     }
     committer.commitJob();
   }

@@ -189,7 +189,7 @@ class GarbageCollectorTest {
   @Test
   void reportsKeysThatTheStoreFailedToDelete() {
     commitWithReplays();
-    Location stuck = fixture.table.getLayout().getFragmentRecord("job", 1, null);
+    Location stuck = Job.load(fixture.table, "job").getStageLayout(0).getFragmentRecord(1, null);
     StoredObject stuckObject = fixture.store.getObject(stuck).orElseThrow();
     int countBefore = fixture.store.getObjects().size();
     fixture.fault =

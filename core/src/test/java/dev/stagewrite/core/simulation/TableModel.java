@@ -1,6 +1,5 @@
 package dev.stagewrite.core.simulation;
 
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
@@ -103,7 +102,7 @@ final class TableModel {
     } else if (location.equals(table.getLayout().getJobState(path[1]))) {
       checkStateUpdate(path[1]);
     } else if (path[0].equals("_jobs") && path[2].equals("fragments")) {
-      Fragment fragment = Json.decodeRecord(objects.readObject(location), Fragment.class, location);
+      Fragment fragment = Fragment.FORMAT.decodeRecord(objects.readObject(location), location);
       firstStagedFiles.putIfAbsent(
           path[1] + "/" + fragment.batchIndex(),
           writtenFiles.entrySet().stream()

@@ -85,7 +85,7 @@ class HistoryCheckerTest {
         null,
         0,
         version * 10,
-        new CommitResult(job.jobId(), version, 12, rowCount, 12, 1),
+        new CommitResult(job.jobId(), version, 12, rowCount, 12, 1, 0L),
         null,
         null);
   }

@@ -1,0 +1,122 @@
+package dev.stagewrite.core.job;
+
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+
+/** Validates a job's definition, and stores it under a new plan id (rule 1). */
+record PlanWriter(Table table, int rangeSize) {
+  private static final int CHUNK_SIZE = 1000;
+
+  /** A stored plan that no state names yet. */
+  record WrittenPlan(String id, String hash, JobPlan plan) {}
+
+  static int checkBatchCount(int batchCount) {
+    if (batchCount < 0 || batchCount > JobOpener.MAXIMUM_BATCH_COUNT) {
+      throw StagewriteException.ofInvalidInput(
+          "The job has batchCount=%d; expected 0 to the limit of %d",
+          batchCount, JobOpener.MAXIMUM_BATCH_COUNT);
+    }
+    return batchCount;
+  }
+
+  WrittenPlan writePlan(
+      String jobId, Map<String, String> options, JobDefinition definition, long baseVersion) {
+    List<Stage> stages = reserveIndexes(definition.stages());
+    List<?> inputs = definition.batchInputs();
+    checkBatchCount(inputs.size());
+    String planId = table.getEnvironment().generateUuid();
+    Location prefix = table.getLayout().getPlanPrefix(jobId, planId);
+    Parallelism parallelism = table.getEnvironment().parallelism();
+    parallelism.forEach(
+        List.copyOf(new TreeMap<>(definition.attachments()).entrySet()),
+        entry ->
+            table
+                .getStore()
+                .putObject(
+                    Job.getAttachmentLocation(prefix, entry.getKey()),
+                    entry.getValue(),
+                    WriteCondition.NONE));
+    // The first chunk is written together with the header, which saves a small job one round trip.
+    Map<Location, byte[]> lastFiles = new ConcurrentSkipListMap<>();
+    List<String> chunkHashes =
+        parallelism.map(
+            IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
+            chunkIndex -> {
+              byte[] content =
+                  JobPlan.CHUNK_FORMAT.encodeRecord(
+                      Json.MAPPER
+                          .getNodeFactory()
+                          .pojoNode(
+                              inputs.subList(
+                                  chunkIndex * CHUNK_SIZE,
+                                  Math.min(inputs.size(), (chunkIndex + 1) * CHUNK_SIZE))));
+              Location location = Job.getChunkLocation(prefix, chunkIndex);
+              if (chunkIndex == 0) {
+                lastFiles.put(location, content);
+              } else {
+                table.writeFile(location, content);
+              }
+              return Digests.computeSha256(content);
+            });
+    JobPlan plan =
+        new JobPlan(
+            new TreeMap<>(options),
+            definition.mode(),
+            definition.definition(),
+            new TreeMap<>(definition.properties()),
+            baseVersion,
+            definition.readsTable(),
+            definition.isDeterministic(),
+            stages,
+            rangeSize,
+            CHUNK_SIZE,
+            chunkHashes,
+            definition.producer());
+    byte[] header = JobPlan.FORMAT.encodeRecord(plan);
+    lastFiles.put(Job.getHeaderLocation(prefix), header);
+    parallelism.forEach(
+        List.copyOf(lastFiles.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
+    return new WrittenPlan(planId, Digests.computeSha256(header), plan);
+  }
+
+  private static List<Stage> reserveIndexes(List<StageDefinition> definitions) {
+    List<Stage> stages = new ArrayList<>();
+    int firstIndex = 0;
+    for (StageDefinition stage : definitions) {
+      int reservedCount = stage.reservedBatchCount();
+      Integer batchCount = stage.batchCount();
+      if (reservedCount < (batchCount == null ? 0 : checkBatchCount(batchCount))
+          || reservedCount > JobOpener.MAXIMUM_RESERVED_BATCH_COUNT - firstIndex) {
+        throw StagewriteException.ofInvalidInput(
+            "Stage %d has reservedBatchCount=%d; expected at least its batchCount=%s, and at most %d in all stages",
+            stages.size(), reservedCount, batchCount, JobOpener.MAXIMUM_RESERVED_BATCH_COUNT);
+      }
+      if (!stage.dependencies().stream().allMatch(index -> index >= 0 && index < stages.size())) {
+        throw StagewriteException.ofInvalidInput(
+            "Stage %d has dependencies=%s; expected only earlier stages",
+            stages.size(), stage.dependencies());
+      }
+      stages.add(
+          new Stage(
+              firstIndex,
+              reservedCount,
+              batchCount,
+              stage.batchInputs().size(),
+              stage.dependencies(),
+              stage.isPublished()));
+      firstIndex += reservedCount;
+    }
+    return List.copyOf(stages);
+  }
+}
