@@ -1,11 +1,11 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkWriter;
-import dev.stagewrite.store.peer.Failures;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;

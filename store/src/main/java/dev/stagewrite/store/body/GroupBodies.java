@@ -3,13 +3,13 @@ package dev.stagewrite.store.body;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
 import dev.stagewrite.store.chunk.ChunkWriter;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.HedgedCaller;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -214,7 +214,7 @@ public final class GroupBodies {
                               .client()
                               .callPeer(
                                   peer,
-                                  Operation.READ_BODY,
+                                  PeerOperation.READ_BODY,
                                   groupIndex,
                                   Codec.encodeBuffer(segment))));
     }

@@ -1,7 +1,7 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.CachePolicy;
-import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.chunk.ByteBuffers;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -22,7 +22,7 @@ final class RemoteSink implements BodySink {
       PeerClient client, int nodeIndex, int groupIndex, BodyId body, CachePolicy cachePolicy) {
     request =
         client
-            .openRequest(nodeIndex, Operation.WRITE_BODY, groupIndex, body.toName())
+            .openRequest(nodeIndex, PeerOperation.WRITE_BODY, groupIndex, body.toName())
             .map(
                 open ->
                     open.putHeader(

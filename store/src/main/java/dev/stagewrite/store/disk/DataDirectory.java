@@ -2,7 +2,7 @@ package dev.stagewrite.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.peer.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.peer;
 
+import dev.stagewrite.store.backend.Failures;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -64,7 +65,7 @@ public final class PeerClient {
 
   /** Sends {@code content} and returns the response body. */
   public Future<Buffer> callPeer(
-      int nodeIndex, Operation operation, int groupIndex, Buffer content) {
+      int nodeIndex, PeerOperation operation, int groupIndex, Buffer content) {
     return openRequest(nodeIndex, operation, groupIndex, "")
         .compose(
             request ->
@@ -76,7 +77,7 @@ public final class PeerClient {
 
   /** Opens a request whose body and timeout are the caller's responsibility. */
   public Future<HttpClientRequest> openRequest(
-      int nodeIndex, Operation operation, int groupIndex, String argument) {
+      int nodeIndex, PeerOperation operation, int groupIndex, String argument) {
     return client.request(
         new RequestOptions()
             .setMethod(HttpMethod.POST)

@@ -2,6 +2,7 @@ package dev.stagewrite.store.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkReceiver;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -30,15 +31,15 @@ public final class PeerServer {
 
   private static final Pattern PATH_PATTERN =
       Pattern.compile(
-          Stream.of(Operation.values())
-              .map(Operation::name)
+          Stream.of(PeerOperation.values())
+              .map(PeerOperation::name)
               .collect(Collectors.joining("|", "/(", ")/([0-9]{1,9})/([0-9-]*)")));
 
   /** Serves authenticated requests. */
   public interface RequestHandler {
     /** Ends the response, or returns a failure for the server to send. */
     Future<Void> handleRequest(
-        Operation operation, int groupIndex, String argument, HttpServerRequest request);
+        PeerOperation operation, int groupIndex, String argument, HttpServerRequest request);
   }
 
   private final Topology topology;
@@ -124,8 +125,8 @@ public final class PeerServer {
           request, 404, request.path() + " is not a peer operation; expected /OPERATION/GROUP/");
       return;
     }
-    Operation operation = Operation.valueOf(path.group(1));
-    if (operation == Operation.WRITE_BODY || checkMessageSize(request)) {
+    PeerOperation operation = PeerOperation.valueOf(path.group(1));
+    if (operation == PeerOperation.WRITE_BODY || checkMessageSize(request)) {
       Future.succeededFuture(Integer.parseInt(path.group(2)))
           .compose(
               groupIndex -> handler.handleRequest(operation, groupIndex, path.group(3), request))

@@ -1,6 +1,6 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerOperation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -74,7 +74,7 @@ final class FollowerAppender extends LogAppenderBase {
     while (isRunning()) {
       try {
         if (!reachable) {
-          transport.sendRequest(followerIndex, Operation.GET_TERM, new byte[0]).get();
+          transport.sendRequest(followerIndex, PeerOperation.GET_TERM, new byte[0]).get();
           reachable = true;
           LOGGER.info("{}: the follower is available", getFollower().getName());
         }
@@ -137,7 +137,7 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
-            callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
+            callFollower(PeerOperation.APPEND_ENTRIES, request.toByteArray()));
     switch (reply.getResult()) {
       case SUCCESS -> {
         if (request.getEntriesCount() > 0) {
@@ -178,7 +178,7 @@ final class FollowerAppender extends LogAppenderBase {
         getFollower().updateLastRpcSendTime(false);
         InstallSnapshotReplyProto reply =
             InstallSnapshotReplyProto.parseFrom(
-                callFollower(Operation.INSTALL_SNAPSHOT, request.toByteArray()));
+                callFollower(PeerOperation.INSTALL_SNAPSHOT, request.toByteArray()));
         if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
           break;
         }
@@ -208,7 +208,7 @@ final class FollowerAppender extends LogAppenderBase {
    * Calls the follower. It counts as alive until the call fails, because it may be waiting for its
    * disk; reads do not depend on this.
    */
-  private byte[] callFollower(Operation operation, byte[] content)
+  private byte[] callFollower(PeerOperation operation, byte[] content)
       throws ExecutionException, InterruptedException {
     CompletableFuture<byte[]> response = transport.sendRequest(followerIndex, operation, content);
     while (true) {

@@ -2,11 +2,11 @@ package dev.stagewrite.store.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.store.peer.Codec;
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.state.BodyListener;
 import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.GroupState;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -105,7 +105,7 @@ final class GroupStateMachine extends BaseStateMachine {
     byte[] response =
         getState()
             .applyBatch(
-                Codec.decodeBytes(content, WriteBatch.class), entry.getIndex(), bodyListener);
+                Codec.decodeBytes(content, MutationBatch.class), entry.getIndex(), bodyListener);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     bytesSinceSnapshot.addAndGet((long) content.length + ENTRY_OVERHEAD_BYTES);
     return Message.valueOf(UnsafeByteOperations.unsafeWrap(response));

@@ -1,7 +1,7 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.peer.PeerOperation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +51,7 @@ final class MessageReceiver implements AutoCloseable {
   }
 
   /** Returns the encoded reply. */
-  synchronized CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
+  synchronized CompletableFuture<byte[]> receiveMessage(PeerOperation operation, byte[] content) {
     CompletableFuture<byte[]> reply =
         lastReply
             .handle((previous, failure) -> content)
@@ -66,8 +66,8 @@ final class MessageReceiver implements AutoCloseable {
     return reply;
   }
 
-  private CompletableFuture<MessageLite> startMessage(Operation operation, byte[] content) {
-    if (operation != Operation.APPEND_ENTRIES) {
+  private CompletableFuture<MessageLite> startMessage(PeerOperation operation, byte[] content) {
+    if (operation != PeerOperation.APPEND_ENTRIES) {
       return CompletableFuture.supplyAsync(
           () -> callUnchecked(() -> processMessage(operation, content)), executor);
     }
@@ -99,7 +99,7 @@ final class MessageReceiver implements AutoCloseable {
     }
   }
 
-  private MessageLite processMessage(Operation operation, byte[] content) throws IOException {
+  private MessageLite processMessage(PeerOperation operation, byte[] content) throws IOException {
     return switch (operation) {
       case REQUEST_VOTE -> requestVote(decodeRequest(content, RequestVoteRequestProto.parser()));
       case INSTALL_SNAPSHOT ->

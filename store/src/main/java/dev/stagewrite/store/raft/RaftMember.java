@@ -1,16 +1,16 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyListener;
 import dev.stagewrite.store.state.GroupState;
-import dev.stagewrite.store.state.Session;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
+import dev.stagewrite.store.state.SessionRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -127,14 +127,14 @@ public final class RaftMember implements AutoCloseable {
   }
 
   /** Processes a Raft message from another member and returns the encoded reply. */
-  public CompletableFuture<byte[]> receiveMessage(Operation operation, byte[] content) {
+  public CompletableFuture<byte[]> receiveMessage(PeerOperation operation, byte[] content) {
     requireFenced();
     return receiver.receiveMessage(operation, content);
   }
 
   /**
-   * Commits an encoded {@link WriteBatch} and returns the encoded {@link Session}. Fails unless
-   * this replica leads.
+   * Commits an encoded {@link MutationBatch} and returns the encoded {@link SessionRecord}. Fails
+   * unless this replica leads.
    */
   public CompletableFuture<byte[]> commitBatch(byte[] content) {
     requireLeaderTerm();

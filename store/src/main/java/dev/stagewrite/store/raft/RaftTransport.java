@@ -1,7 +1,7 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -86,11 +86,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     return Integer.parseInt(peerId.toString().substring("node".length()));
   }
 
-  CompletableFuture<byte[]> sendRequest(int nodeIndex, Operation operation, byte[] content) {
+  CompletableFuture<byte[]> sendRequest(int nodeIndex, PeerOperation operation, byte[] content) {
     return environment.sendRequest(nodeIndex, operation, groupIndex, content);
   }
 
-  private byte[] callPeer(RaftRpcRequestProto header, Operation operation, MessageLite request)
+  private byte[] callPeer(RaftRpcRequestProto header, PeerOperation operation, MessageLite request)
       throws IOException {
     return callPeer(header, operation, request, elapsedMillis -> true);
   }
@@ -98,7 +98,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   /** Waits for the response while {@code shouldWait} accepts the elapsed milliseconds. */
   private byte[] callPeer(
       RaftRpcRequestProto header,
-      Operation operation,
+      PeerOperation operation,
       MessageLite request,
       LongPredicate shouldWait)
       throws IOException {
@@ -160,7 +160,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     byte[] reply =
         callPeer(
             header,
-            Operation.REQUEST_VOTE,
+            PeerOperation.REQUEST_VOTE,
             request,
             elapsedMillis -> info.isCandidate() && elapsedMillis < getTimeoutMillis(request));
     // Ratis would ignore the vote of a replica with an empty log, which that replica's gate has
@@ -178,21 +178,21 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     return AppendEntriesReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Operation.APPEND_ENTRIES, request));
+        callPeer(request.getServerRequest(), PeerOperation.APPEND_ENTRIES, request));
   }
 
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+        callPeer(request.getServerRequest(), PeerOperation.INSTALL_SNAPSHOT, request));
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Operation.START_ELECTION, request));
+        callPeer(request.getServerRequest(), PeerOperation.START_ELECTION, request));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyListener;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ public final class Replica implements AutoCloseable {
   private final Path directory;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final LeaderBalancer balancer;
-  private final LeadershipTransfer leadershipTransfer;
+  private final LeaderDiskMonitor diskMonitor;
   private final Thread thread;
   private volatile @Nullable RaftMember member;
   private volatile String closedReason = "it is starting";
@@ -50,7 +50,7 @@ public final class Replica implements AutoCloseable {
     otherMembers = environment.topology().getOtherMembers(groupIndex);
     directory = environment.directory().getGroupDirectory(groupIndex).resolve("replica");
     balancer = new LeaderBalancer(environment.topology(), groupIndex);
-    leadershipTransfer = new LeadershipTransfer(environment, groupIndex, balancer);
+    diskMonitor = new LeaderDiskMonitor(environment, groupIndex, balancer);
     thread = new Thread(this::runUntilClosed, "replica-" + groupIndex);
   }
 
@@ -78,7 +78,7 @@ public final class Replica implements AutoCloseable {
 
   /** Returns whether this replica, if it leads with a full disk, may yet pass leadership on. */
   public boolean canTransferLeadership() {
-    return leadershipTransfer.isPossible();
+    return diskMonitor.canTransferLeadership();
   }
 
   public GroupHealth getHealth() {
@@ -201,7 +201,7 @@ public final class Replica implements AutoCloseable {
       if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }
-      leadershipTransfer.checkDisk(current, statuses);
+      diskMonitor.checkDisk(current, statuses);
     }
   }
 
@@ -210,7 +210,7 @@ public final class Replica implements AutoCloseable {
     LOGGER.info("group={} requests leadership from node {}", groupIndex, leaderIndex);
     environment.sendRequest(
         leaderIndex,
-        Operation.REQUEST_LEADERSHIP,
+        PeerOperation.REQUEST_LEADERSHIP,
         groupIndex,
         Codec.encodeBytes(
             new LeadershipRequest(environment.topology().nodeIndex(), own.lastEntryIndex())));

@@ -2,8 +2,8 @@ package dev.stagewrite.store.raft;
 
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
@@ -21,7 +21,7 @@ public record ReplicaEnvironment(
     Context raftContext,
     PeerClient raftClient) {
   CompletableFuture<byte[]> sendRequest(
-      int nodeIndex, Operation operation, int groupIndex, byte[] content) {
+      int nodeIndex, PeerOperation operation, int groupIndex, byte[] content) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     raftContext.runOnContext(
         unused ->

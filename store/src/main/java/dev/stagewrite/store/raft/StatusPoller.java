@@ -1,8 +1,8 @@
 package dev.stagewrite.store.raft;
 
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.peer.PeerOperation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ final class StatusPoller {
 
   private CompletableFuture<ReplicaStatus> requestStatus(int member) {
     return environment
-        .sendRequest(member, Operation.GET_STATUS, groupIndex, new byte[0])
+        .sendRequest(member, PeerOperation.GET_STATUS, groupIndex, new byte[0])
         .thenApply(content -> Codec.decodeBytes(content, ReplicaStatus.class));
   }
 }

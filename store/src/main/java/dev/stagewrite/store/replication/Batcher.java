@@ -1,6 +1,6 @@
 package dev.stagewrite.store.replication;
 
-import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.backend.Failures;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import java.util.ArrayList;

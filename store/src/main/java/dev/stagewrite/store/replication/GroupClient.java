@@ -3,8 +3,8 @@ package dev.stagewrite.store.replication;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
@@ -141,7 +141,7 @@ final class GroupClient {
     Long term = localGroup == null ? null : localGroup.findTerm();
     return leader
         .callLeader(
-            Operation.READ_KEYS,
+            PeerOperation.READ_KEYS,
             new ReadRequest(nodeIndex, term, keys, listing),
             ReadRequest.Response.class)
         .map(ReadRequest.Response::values);

@@ -2,11 +2,11 @@ package dev.stagewrite.store.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.peer.HedgedCaller;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -44,7 +44,7 @@ final class LeaderCaller {
     caller = new HedgedCaller(vertx, topology.getMembers(groupIndex), HEDGE_DELAY_MILLIS);
   }
 
-  <T> Future<T> callLeader(Operation operation, Object request, Class<T> responseType) {
+  <T> Future<T> callLeader(PeerOperation operation, Object request, Class<T> responseType) {
     Buffer content = Codec.encodeBuffer(request);
     return caller
         .callRepeatedly(

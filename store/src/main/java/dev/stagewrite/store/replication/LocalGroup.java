@@ -1,5 +1,7 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.body.BodyEnvironment;
@@ -7,16 +9,14 @@ import dev.stagewrite.store.body.BodyFiles;
 import dev.stagewrite.store.body.BodyMaintenance;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
 import dev.stagewrite.store.peer.HedgedCaller;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.raft.RaftMember;
 import dev.stagewrite.store.raft.Replica;
 import dev.stagewrite.store.raft.ReplicaEnvironment;
 import dev.stagewrite.store.state.BodyId;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -68,7 +68,7 @@ final class LocalGroup implements AutoCloseable {
         () -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState));
   }
 
-  Future<Void> serveRequest(Operation operation, String argument, HttpServerRequest request) {
+  Future<Void> serveRequest(PeerOperation operation, String argument, HttpServerRequest request) {
     return switch (operation) {
       case WRITE_BODY ->
           bodies
@@ -99,7 +99,7 @@ final class LocalGroup implements AutoCloseable {
    * Serves an operation whose request and response fit in memory. Completes on the calling context,
    * or throws.
    */
-  Future<Buffer> serveCall(Operation operation, Buffer content) {
+  Future<Buffer> serveCall(PeerOperation operation, Buffer content) {
     Context context = Vertx.currentContext();
     return switch (operation) {
       case GET_TERM ->
@@ -128,7 +128,7 @@ final class LocalGroup implements AutoCloseable {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
     // A committed entry that cannot be applied would stop every replica for ever.
-    WriteBatch batch = Codec.decodeRequest(content, WriteBatch.class);
+    MutationBatch batch = Codec.decodeRequest(content, MutationBatch.class);
     batch.requireValid();
     try {
       environment.directory().requireSpace(0);
@@ -190,7 +190,7 @@ final class LocalGroup implements AutoCloseable {
         CONFIRMATION_TIMEOUT_MILLIS,
         follower ->
             client
-                .callPeer(follower, Operation.GET_TERM, groupIndex, Buffer.buffer())
+                .callPeer(follower, PeerOperation.GET_TERM, groupIndex, Buffer.buffer())
                 .compose(
                     response ->
                         response.getLong(0) <= term

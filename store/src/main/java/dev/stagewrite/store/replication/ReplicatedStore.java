@@ -1,6 +1,8 @@
 package dev.stagewrite.store.replication;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
@@ -8,10 +10,8 @@ import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
 import dev.stagewrite.store.peer.PeerServer;
@@ -20,8 +20,8 @@ import dev.stagewrite.store.raft.ReplicaEnvironment;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.Mutation;
-import dev.stagewrite.store.state.Session;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
+import dev.stagewrite.store.state.SessionRecord;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
@@ -95,7 +95,10 @@ public final class ReplicatedStore implements KeyValueStore {
     new Thread(
             () ->
                 Codec.prepareTypes(
-                    WriteBatch.class, Session.class, ReadRequest.class, ReadRequest.Response.class),
+                    MutationBatch.class,
+                    SessionRecord.class,
+                    ReadRequest.class,
+                    ReadRequest.Response.class),
             "prepare-codec")
         .start();
     Database.loadLibrary(directory.getRoot());
@@ -153,7 +156,7 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   private Future<Void> handleRequest(
-      Operation operation, int groupIndex, String argument, HttpServerRequest request) {
+      PeerOperation operation, int groupIndex, String argument, HttpServerRequest request) {
     LocalGroup group = localGroups.get(groupIndex);
     return group == null
         ? Future.failedFuture(

@@ -1,12 +1,12 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
-import dev.stagewrite.store.peer.Failures;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
-import dev.stagewrite.store.state.Session;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
+import dev.stagewrite.store.state.SessionRecord;
 import io.vertx.core.Future;
 import java.security.SecureRandom;
 import java.util.List;
@@ -25,7 +25,7 @@ final class WriterSession {
   private long nextBodyNumber;
   private long nonce = NONCES.nextLong();
   private long sequence;
-  private volatile @Nullable Session acknowledged;
+  private volatile @Nullable SessionRecord acknowledged;
 
   WriterSession(int nodeIndex, LeaderCaller leader) {
     this.nodeIndex = nodeIndex;
@@ -37,9 +37,9 @@ final class WriterSession {
    * batch at a time.
    */
   Future<List<Outcome>> commitMutations(List<Mutation> mutations) {
-    Session session = acknowledged;
+    SessionRecord session = acknowledged;
     if (session == null) {
-      return sendBatch(new WriteBatch(nodeIndex, nonce, 0, 0, 0, List.of()))
+      return sendBatch(new MutationBatch(nodeIndex, nonce, 0, 0, 0, List.of()))
           .compose(unused -> commitMutations(mutations));
     }
     if (mutations.stream()
@@ -50,13 +50,13 @@ final class WriterSession {
               "the session of node " + nodeIndex + " was replaced during an upload"));
     }
     return sendBatch(
-        new WriteBatch(
+        new MutationBatch(
             nodeIndex, nonce, session.epoch(), ++sequence, getBodyWatermark(), mutations));
   }
 
-  private Future<List<Outcome>> sendBatch(WriteBatch batch) {
+  private Future<List<Outcome>> sendBatch(MutationBatch batch) {
     return leader
-        .callLeader(Operation.WRITE_KEYS, batch, Session.class)
+        .callLeader(PeerOperation.WRITE_KEYS, batch, SessionRecord.class)
         .map(
             session -> {
               if (session.nonce() != batch.nonce() || session.sequence() != batch.sequence()) {
@@ -77,13 +77,13 @@ final class WriterSession {
 
   /** Returns whether the group has yet to learn of this session or of its current watermark. */
   boolean needsUpdate() {
-    Session session = acknowledged;
+    SessionRecord session = acknowledged;
     return session == null || session.bodyWatermark() != getBodyWatermark();
   }
 
   /** Returns a new id, which replicas protect until {@link #releaseBody}. */
   synchronized BodyId allocateBody(long sizeBytes) {
-    Session session = acknowledged;
+    SessionRecord session = acknowledged;
     if (session == null) {
       throw Failures.createUnavailable("node " + nodeIndex + " has no session with the group");
     }

@@ -33,9 +33,10 @@ final class FaultInjector {
   }
 
   /** Delays or fails a request before it has any effect. */
-  Future<Void> admitRequest(S3Request request, Operation operation) {
+  Future<Void> admitRequest(S3Request request, S3Operation operation) {
     FaultSettings current = settings;
-    boolean isListing = operation == Operation.LIST_OBJECTS || operation == Operation.LIST_UPLOADS;
+    boolean isListing =
+        operation == S3Operation.LIST_OBJECTS || operation == S3Operation.LIST_UPLOADS;
     Future<Void> result;
     if (drawEvent(current.unavailableRate())
         || (isListing && drawEvent(current.listingFailureRate()))) {

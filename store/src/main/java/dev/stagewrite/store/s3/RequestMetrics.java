@@ -15,7 +15,7 @@ final class RequestMetrics {
   private final Counter sentBytes;
   private final Map<Series, Counters> countersBySeries = new HashMap<>();
 
-  private record Series(@Nullable Operation operation, int status) {}
+  private record Series(@Nullable S3Operation operation, int status) {}
 
   // A Micrometer timer would also maintain a sliding maximum on every request.
   private record Counters(Counter requestCount, Counter seconds) {}
@@ -35,7 +35,7 @@ final class RequestMetrics {
 
   /** {@code operation} is null for a request that was refused before it was routed. */
   void recordRequest(
-      @Nullable Operation operation,
+      @Nullable S3Operation operation,
       int status,
       long durationNanos,
       long requestBytes,

@@ -49,7 +49,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
     long startNanos = System.nanoTime();
     HttpServerResponse response = http.response();
     response.headersEndHandler(unused -> addDate(response));
-    Operation operation = null;
+    S3Operation operation = null;
     Future<Long> sentBytes;
     try {
       S3Request request = new S3Request(http);
@@ -61,12 +61,12 @@ final class S3Handler implements Handler<HttpServerRequest> {
             placementHeader.addTo(response);
           });
       request.validateNames();
-      operation = Operation.of(request);
+      operation = S3Operation.of(request);
       sentBytes = serveRequest(request, operation, signature);
     } catch (RuntimeException e) {
       sentBytes = Future.failedFuture(e);
     }
-    Operation routed = operation;
+    S3Operation routed = operation;
     sentBytes.onComplete(
         result -> {
           int status =
@@ -82,7 +82,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
         });
   }
 
-  private Future<Long> serveRequest(S3Request request, Operation operation, Signature signature) {
+  private Future<Long> serveRequest(S3Request request, S3Operation operation, Signature signature) {
     if (operation.isWrite()) {
       if (!signature.isWriter()) {
         throw S3Error.ACCESS_DENIED.createException("The access key may only read");
@@ -90,10 +90,10 @@ final class S3Handler implements Handler<HttpServerRequest> {
       request.getHttp().pause();
     }
     Future<Void> admission = faults.admitRequest(request, operation);
-    if (operation == Operation.GET_OBJECT || operation == Operation.HEAD_OBJECT) {
+    if (operation == S3Operation.GET_OBJECT || operation == S3Operation.HEAD_OBJECT) {
       return admission.compose(unused -> reader.sendObject(request));
     }
-    if (operation != Operation.LIST_BUCKETS && operation != Operation.CREATE_BUCKET) {
+    if (operation != S3Operation.LIST_BUCKETS && operation != S3Operation.CREATE_BUCKET) {
       admission = admission.compose(unused -> buckets.requireBucket(request.getBucket()));
     }
     return admission
@@ -107,7 +107,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
   }
 
   private Future<Response> runOperation(
-      S3Request request, Operation operation, Signature signature) {
+      S3Request request, S3Operation operation, Signature signature) {
     return switch (operation) {
       case LIST_BUCKETS -> buckets.listBuckets(request.getParameter("prefix"));
       case CREATE_BUCKET -> buckets.createBucket(request.getBucket());

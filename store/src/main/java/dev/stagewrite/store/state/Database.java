@@ -1,7 +1,7 @@
 package dev.stagewrite.store.state;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.Failures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package dev.stagewrite.store.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
-import dev.stagewrite.store.peer.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +18,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -34,19 +35,19 @@ public record GroupState(Database database) {
 
   /**
    * Applies the log entry at {@code logIndex} atomically, and returns the sender's encoded {@link
-   * Session}.
+   * SessionRecord}.
    */
-  public byte[] applyBatch(WriteBatch batch, long logIndex, BodyListener listener) {
+  public byte[] applyBatch(MutationBatch batch, long logIndex, BodyListener listener) {
     return database.runAction(
         open -> {
-          Session session = readSession(open, batch.nodeIndex());
+          SessionRecord session = readSession(open, batch.nodeIndex());
           if (session != null && !isNew(batch, session)) {
             return Codec.encodeBytes(session);
           }
           List<Runnable> notifications = new ArrayList<>();
           List<Outcome> outcomes = new ArrayList<>();
           Map<String, Optional<Entry>> written = new HashMap<>();
-          try (org.rocksdb.WriteBatch changes = new org.rocksdb.WriteBatch()) {
+          try (WriteBatch changes = new WriteBatch()) {
             for (Mutation mutation : batch.mutations()) {
               Optional<Entry> cached = written.get(mutation.key());
               Entry previous =
@@ -69,7 +70,7 @@ public record GroupState(Database database) {
             }
             byte[] response =
                 Codec.encodeBytes(
-                    new Session(
+                    new SessionRecord(
                         batch.nonce(),
                         batch.sequence() == 0 ? logIndex : batch.epoch(),
                         batch.sequence(),
@@ -83,14 +84,13 @@ public record GroupState(Database database) {
         });
   }
 
-  private static boolean isNew(WriteBatch batch, Session session) {
+  private static boolean isNew(MutationBatch batch, SessionRecord session) {
     return batch.sequence() == 0
         ? batch.nonce() != session.nonce()
         : batch.epoch() == session.epoch() && batch.sequence() > session.sequence();
   }
 
-  private static void replaceEntry(
-      org.rocksdb.WriteBatch changes, Mutation mutation, @Nullable Entry previous)
+  private static void replaceEntry(WriteBatch changes, Mutation mutation, @Nullable Entry previous)
       throws RocksDBException {
     if (previous != null) {
       changes.delete(encodeKey(ENTRY, mutation.key()));
@@ -195,16 +195,16 @@ public record GroupState(Database database) {
     // The session is read first: a commit between the two reads is then seen by the second.
     return database.runAction(
             open -> {
-              Session session = readSession(open, body.nodeIndex());
+              SessionRecord session = readSession(open, body.nodeIndex());
               return session != null && !session.canCommit(body);
             })
         && !isReferenced(body);
   }
 
-  private static @Nullable Session readSession(RocksDB open, int nodeIndex)
+  private static @Nullable SessionRecord readSession(RocksDB open, int nodeIndex)
       throws RocksDBException {
     byte[] content = open.get(encodeKey(SESSION, Integer.toString(nodeIndex)));
-    return content == null ? null : Codec.decodeBytes(content, Session.class);
+    return content == null ? null : Codec.decodeBytes(content, SessionRecord.class);
   }
 
   private static byte[] encodeKey(String kind, String name) {

@@ -1,7 +1,7 @@
 package dev.stagewrite.store.state;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
-import dev.stagewrite.store.peer.Codec;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -3,12 +3,12 @@ package dev.stagewrite.store.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.StoreException;
-import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.BodyListener;
 import dev.stagewrite.store.state.Database;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ class GroupStateMachineTest implements BodyListener {
 
   private Message applyEntry(long index) {
     ByteString content =
-        ByteString.copyFrom(Codec.encodeBytes(new WriteBatch(0, index, 0, 0, 0, List.of())));
+        ByteString.copyFrom(Codec.encodeBytes(new MutationBatch(0, index, 0, 0, 0, List.of())));
     LogEntryProto entry =
         LogEntryProto.newBuilder()
             .setTerm(1)

@@ -3,11 +3,11 @@ package dev.stagewrite.store.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
-import dev.stagewrite.store.peer.Codec;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
@@ -16,7 +16,7 @@ import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.BodyListener;
 import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.Mutation;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
 import io.vertx.core.Vertx;
 import java.io.IOError;
 import java.io.IOException;
@@ -82,7 +82,7 @@ class RaftMemberTest implements BodyListener {
     Entry entry =
         new Entry("key", body.sizeBytes(), "etag", 0, Map.of(), body.toName().getBytes(UTF_8));
     return Codec.encodeBytes(
-        new WriteBatch(0, 1, 0, 0, 0, List.of(new Mutation("key", entry, Condition.NONE))));
+        new MutationBatch(0, 1, 0, 0, 0, List.of(new Mutation("key", entry, Condition.NONE))));
   }
 
   /** Fails the updater thread of Ratis once, while {@code close} waits for it. */

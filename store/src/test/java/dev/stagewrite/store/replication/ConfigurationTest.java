@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
 import dev.stagewrite.store.peer.Topology;
@@ -67,7 +67,7 @@ class ConfigurationTest {
         Function<PeerSecurity, Buffer> readTerm =
             security ->
                 new PeerClient(vertx, cluster.getTopology(0), security, port)
-                    .callPeer(1, Operation.GET_TERM, 0, Buffer.buffer())
+                    .callPeer(1, PeerOperation.GET_TERM, 0, Buffer.buffer())
                     .await();
         assertThat(readTerm.apply(cluster.security).getLong(0)).isPositive();
         assertThatThrownBy(

@@ -2,9 +2,9 @@ package dev.stagewrite.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Operation;
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -97,7 +97,7 @@ class PeerPortTest {
         "READ_KEYS",
         "READ_BODY"
       })
-  void refusesEmptyAndMalformedMessages(Operation operation) {
+  void refusesEmptyAndMalformedMessages(PeerOperation operation) {
     String path = "/" + operation + "/0/";
     assertRefused(
         "400 cannot decode the message: .+",
@@ -150,7 +150,8 @@ class PeerPortTest {
       String expected, Function<HttpClientRequest, Future<Void>> sendRequest) {
     for (PeerClient client : clients) {
       for (int node = 0; node < STORE_COUNT; node++) {
-        HttpClientRequest request = client.openRequest(node, Operation.READ_KEYS, 0, "").await();
+        HttpClientRequest request =
+            client.openRequest(node, PeerOperation.READ_KEYS, 0, "").await();
         Future<String> refusal =
             request
                 .response()

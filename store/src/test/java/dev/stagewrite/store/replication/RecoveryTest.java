@@ -8,18 +8,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
-import dev.stagewrite.store.peer.Codec;
-import dev.stagewrite.store.peer.Operation;
 import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.state.Mutation;
-import dev.stagewrite.store.state.WriteBatch;
+import dev.stagewrite.store.state.MutationBatch;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -273,7 +273,7 @@ class RecoveryTest {
             null,
             new Mutation("key", null, null),
             new Mutation("key", withoutBody, Condition.NONE))) {
-      batches.add(Codec.encodeBuffer(new WriteBatch(9, 1, 0, 0, 0, Arrays.asList(mutation))));
+      batches.add(Codec.encodeBuffer(new MutationBatch(9, 1, 0, 0, 0, Arrays.asList(mutation))));
     }
     cluster.waitUntilBalanced();
     Vertx vertx = Vertx.vertx();
@@ -281,7 +281,7 @@ class RecoveryTest {
       PeerClient client =
           new PeerClient(vertx, cluster.getTopology(1), cluster.security, PeerPort.DATA);
       for (Buffer batch : batches) {
-        assertThatThrownBy(() -> client.callPeer(0, Operation.WRITE_KEYS, 0, batch).await())
+        assertThatThrownBy(() -> client.callPeer(0, PeerOperation.WRITE_KEYS, 0, batch).await())
             .isInstanceOf(StoreException.class);
       }
     } finally {

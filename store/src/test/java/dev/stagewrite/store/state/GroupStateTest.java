@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.Codec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -35,7 +35,8 @@ class GroupStateTest implements BodyListener {
   void openSession(@TempDir Path directory) throws IOException {
     Database.loadLibrary(directory);
     state = new GroupState(new Database(directory.resolve("database"), null, failure -> {}));
-    assertThat(applyBatch(new WriteBatch(0, NONCE, 0, 0, 0, List.of())).epoch()).isEqualTo(EPOCH);
+    assertThat(applyBatch(new MutationBatch(0, NONCE, 0, 0, 0, List.of())).epoch())
+        .isEqualTo(EPOCH);
   }
 
   @AfterEach
@@ -54,12 +55,12 @@ class GroupStateTest implements BodyListener {
   @Override
   public void handleStateLoaded() {}
 
-  private Session applyBatch(WriteBatch batch) {
-    return Codec.decodeBytes(state.applyBatch(batch, ++logIndex, this), Session.class);
+  private SessionRecord applyBatch(MutationBatch batch) {
+    return Codec.decodeBytes(state.applyBatch(batch, ++logIndex, this), SessionRecord.class);
   }
 
-  private static WriteBatch createBatch(long sequence, long watermark, Mutation... mutations) {
-    return new WriteBatch(0, NONCE, EPOCH, sequence, watermark, List.of(mutations));
+  private static MutationBatch createBatch(long sequence, long watermark, Mutation... mutations) {
+    return new MutationBatch(0, NONCE, EPOCH, sequence, watermark, List.of(mutations));
   }
 
   private static BodyId createBody(long number) {
@@ -106,7 +107,7 @@ class GroupStateTest implements BodyListener {
 
   @Test
   void repeatedBatchReturnsItsFirstOutcomes() {
-    WriteBatch batch =
+    MutationBatch batch =
         createBatch(
             1, 0, createPut(0, new Condition(true, null)), createPut(1, new Condition(true, null)));
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -114,14 +115,15 @@ class GroupStateTest implements BodyListener {
           .containsExactly(Outcome.WRITTEN, Outcome.CONDITION_FAILED);
     }
     assertThat(removedBodies).containsExactly(createBody(1));
-    assertThat(applyBatch(new WriteBatch(0, NONCE, 0, 0, 0, List.of())).epoch()).isEqualTo(EPOCH);
+    assertThat(applyBatch(new MutationBatch(0, NONCE, 0, 0, 0, List.of())).epoch())
+        .isEqualTo(EPOCH);
   }
 
   @Test
   void laterBatchOrSessionPreventsDelayedBatch() {
     applyBatch(createBatch(2, 0));
     applyBatch(createBatch(1, 0, createPut(0, Condition.NONE)));
-    applyBatch(new WriteBatch(0, NONCE + 1, 0, 0, 0, List.of()));
+    applyBatch(new MutationBatch(0, NONCE + 1, 0, 0, 0, List.of()));
     assertThat(applyBatch(createBatch(3, 0, createPut(1, Condition.NONE))).nonce())
         .isEqualTo(NONCE + 1);
     assertThat(readEtag()).isEmpty();
@@ -138,7 +140,7 @@ class GroupStateTest implements BodyListener {
             new BodyId(0, 99, 0, BODY_BYTES),
             new BodyId(1, EPOCH, 0, BODY_BYTES));
     assertThat(bodies.stream().filter(state::isGarbage)).containsExactly(createBody(1));
-    applyBatch(new WriteBatch(0, NONCE + 1, 0, 0, 0, List.of()));
+    applyBatch(new MutationBatch(0, NONCE + 1, 0, 0, 0, List.of()));
     assertThat(bodies.stream().filter(state::isGarbage))
         .containsExactly(createBody(1), createBody(2));
     assertThat(readEtag()).contains("etag0");

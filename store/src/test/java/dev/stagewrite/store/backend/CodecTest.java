@@ -1,4 +1,4 @@
-package dev.stagewrite.store.peer;
+package dev.stagewrite.store.backend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The S3 operations that the store implements. */
-enum Operation {
+enum S3Operation {
   LIST_BUCKETS(false),
   CREATE_BUCKET(true),
   HEAD_BUCKET(false),
@@ -53,7 +53,7 @@ enum Operation {
           "x-amz-object-lock-mode");
   private final boolean isWrite;
 
-  Operation(boolean isWrite) {
+  S3Operation(boolean isWrite) {
     this.isWrite = isWrite;
   }
 
@@ -64,7 +64,7 @@ enum Operation {
   /**
    * Returns the operation of a request. An unknown subresource, such as {@code ?acl}, is refused.
    */
-  static Operation of(S3Request request) {
+  static S3Operation of(S3Request request) {
     StringBuilder route =
         new StringBuilder(request.getMethod())
             .append(
@@ -79,7 +79,7 @@ enum Operation {
             "The query parameter '" + name + "' is not implemented");
       }
     }
-    Operation operation =
+    S3Operation operation =
         switch (route.toString()) {
           case "GET /" -> LIST_BUCKETS;
           case "PUT bucket" -> CREATE_BUCKET;

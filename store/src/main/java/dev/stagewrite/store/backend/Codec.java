@@ -1,4 +1,4 @@
-package dev.stagewrite.store.peer;
+package dev.stagewrite.store.backend;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;

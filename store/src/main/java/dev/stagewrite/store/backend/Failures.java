@@ -1,6 +1,5 @@
-package dev.stagewrite.store.peer;
+package dev.stagewrite.store.backend;
 
-import dev.stagewrite.store.backend.StoreException;
 import java.util.concurrent.CompletionException;
 
 /** Creates the failures of the storage layer. */
@@ -38,7 +37,7 @@ public final class Failures {
     return failure instanceof StoreException known ? known : createUnavailable(failure.toString());
   }
 
-  static StoreException parseResponse(int status, String message) {
+  public static StoreException parseResponse(int status, String message) {
     return status == DISK_FULL ? createDiskFull(message) : createUnavailable(message);
   }
 }

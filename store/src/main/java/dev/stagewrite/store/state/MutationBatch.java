@@ -13,7 +13,7 @@ import java.util.List;
  * @param sequence 0 opens the session and ends the node's previous one
  * @param bodyWatermark no later batch of this session references a body with a lower number
  */
-public record WriteBatch(
+public record MutationBatch(
     int nodeIndex,
     long nonce,
     long epoch,

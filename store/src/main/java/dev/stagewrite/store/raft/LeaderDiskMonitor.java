@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Moves leadership away from a slow or full disk. Ratis commits only what the leader's own disk
  * has, so such a leader would stall its group.
  */
-final class LeadershipTransfer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
+final class LeaderDiskMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderDiskMonitor.class);
   private static final int POLL_LIMIT = Replica.toPollCount(1000);
   private final ReplicaEnvironment environment;
   private final int groupIndex;
@@ -21,7 +21,7 @@ final class LeadershipTransfer {
   private final AtomicInteger fullPollCount = new AtomicInteger();
   private int slowPollCount;
 
-  LeadershipTransfer(ReplicaEnvironment environment, int groupIndex, LeaderBalancer balancer) {
+  LeaderDiskMonitor(ReplicaEnvironment environment, int groupIndex, LeaderBalancer balancer) {
     this.balancer = balancer;
     this.environment = environment;
     this.groupIndex = groupIndex;
@@ -49,7 +49,7 @@ final class LeadershipTransfer {
   }
 
   /** Returns whether a leader with a full disk may yet be replaced. May be called on any thread. */
-  boolean isPossible() {
+  boolean canTransferLeadership() {
     return !otherMembers.isEmpty() && fullPollCount.get() < POLL_LIMIT;
   }
 

@@ -1,7 +1,7 @@
 package dev.stagewrite.store.peer;
 
 /** The calls between nodes. Each is {@code POST /<operation>/<group index>}. */
-public enum Operation {
+public enum PeerOperation {
   APPEND_ENTRIES,
   REQUEST_VOTE,
   INSTALL_SNAPSHOT,
