@@ -32,6 +32,13 @@ public final class StoreNode implements AutoCloseable {
   private final ReplicatedStore store;
   private final int port;
 
+  /** Starts a node that refuses fault injection. */
+  public StoreNode(
+      Path directory, String host, int port, Topology topology, Map<String, String> variables)
+      throws IOException {
+    this(directory, host, port, topology, false, variables);
+  }
+
   /**
    * Opens the data directory and returns once the ports are bound. The node may still be
    * recovering; see {@link #getHealth}.
@@ -39,9 +46,15 @@ public final class StoreNode implements AutoCloseable {
    * @param variables the environment variables with the credentials and the TLS files
    */
   public StoreNode(
-      Path directory, String host, int port, Topology topology, Map<String, String> variables)
+      Path directory,
+      String host,
+      int port,
+      Topology topology,
+      boolean allowsFaultInjection,
+      Map<String, String> variables)
       throws IOException {
-    S3ServerOptions options = S3ServerOptions.fromVariables(host, port, variables);
+    S3ServerOptions options =
+        S3ServerOptions.fromVariables(host, port, allowsFaultInjection, variables);
     vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
     ReplicatedStore opened = null;
     try {
@@ -71,7 +84,7 @@ public final class StoreNode implements AutoCloseable {
     S3ServerOptions.TlsFiles tls = options.tls();
     String authority = variables.getOrDefault("STAGEWRITE_TLS_CA", "");
     return new PeerSecurity(
-        options.writerKey().secretKey(),
+        options.writerKeys().get(0).secretKey(),
         tls == null
             ? null
             : new PemKeyCertOptions().setCertPath(tls.certificatePath()).setKeyPath(tls.keyPath()),

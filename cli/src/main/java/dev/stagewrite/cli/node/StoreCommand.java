@@ -55,6 +55,11 @@ public final class StoreCommand implements Callable<Integer> {
       description = "The index of this node in --peers, from 0.")
   private @Nullable Integer nodeIndex;
 
+  @Option(
+      names = "--allow-fault-injection",
+      description = "Enables /_admin/faults, for tests and demonstrations.")
+  private boolean allowsFaultInjection;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (StoreNode node = startNode()) {
@@ -74,6 +79,7 @@ public final class StoreCommand implements Callable<Integer> {
           host,
           port,
           Topology.parseAddresses(peers, Objects.requireNonNullElse(nodeIndex, 0)),
+          allowsFaultInjection,
           System.getenv());
     } catch (IllegalArgumentException e) {
       throw StagewriteException.ofInvalidInput("%s", String.valueOf(e.getMessage()));

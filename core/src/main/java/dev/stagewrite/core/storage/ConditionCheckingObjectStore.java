@@ -50,7 +50,10 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
 
   private Optional<String> findViolation(Location probe) {
     Predicate<WriteCondition> isAccepted =
-        condition -> delegate.putObject(probe, Payload.of(new byte[] {1}), condition).isPresent();
+        condition ->
+            delegate
+                .putObject(probe, Payload.of(new byte[] {1}).withReserveAccess(), condition)
+                .isPresent();
     WriteCondition wrongEtag = WriteCondition.ifUnchanged("\"00000000000000000000000000000000\"");
     if (isAccepted.test(wrongEtag)) {
       return Optional.of("If-Match on a missing key");

@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,7 +19,15 @@ public final class Payload {
   private final List<ByteBuffer> buffers;
   private final long sizeBytes;
   private final int crc32c;
-  private final boolean bypassesCache;
+  private final Set<Hint> hints;
+
+  /** How a store may treat an object. A store may ignore any hint. */
+  private enum Hint {
+    /** The object is not read soon, so it need not stay in memory. */
+    BYPASS_CACHE,
+    /** The write is a step towards deleting data, so it may use the reserve of a full store. */
+    USE_RESERVE
+  }
 
   private Payload(List<ByteBuffer> buffers) {
     this.buffers = buffers.stream().map(ByteBuffer::duplicate).toList();
@@ -25,14 +35,14 @@ public final class Payload {
     CRC32C checksum = new CRC32C();
     buffers.forEach(buffer -> checksum.update(buffer.duplicate()));
     this.crc32c = (int) checksum.getValue();
-    this.bypassesCache = false;
+    this.hints = Set.of();
   }
 
-  private Payload(Payload content, boolean bypassesCache) {
+  private Payload(Payload content, Hint hint) {
     this.buffers = content.buffers;
     this.sizeBytes = content.sizeBytes;
     this.crc32c = content.crc32c;
-    this.bypassesCache = bypassesCache;
+    this.hints = EnumSet.of(hint, content.hints.toArray(Hint[]::new));
   }
 
   /** Wraps an array, which the caller must not modify afterwards. */
@@ -65,11 +75,20 @@ public final class Payload {
 
   /** Returns the same content with the hint that the store need not keep it in memory. */
   public Payload withCacheBypass() {
-    return new Payload(this, true);
+    return new Payload(this, Hint.BYPASS_CACHE);
+  }
+
+  /** Returns the same content with the hint that a full store should still accept it. */
+  public Payload withReserveAccess() {
+    return new Payload(this, Hint.USE_RESERVE);
   }
 
   public boolean bypassesCache() {
-    return bypassesCache;
+    return hints.contains(Hint.BYPASS_CACHE);
+  }
+
+  public boolean hasReserveAccess() {
+    return hints.contains(Hint.USE_RESERVE);
   }
 
   public long getSizeBytes() {

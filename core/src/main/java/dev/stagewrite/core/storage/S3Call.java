@@ -78,6 +78,9 @@ final class S3Call {
   S3Call setPayload(Payload content, S3Settings.UploadChecksum checksum) {
     payload = content;
     writtenBytes = content.getSizeBytes();
+    if (content.hasReserveAccess()) {
+      setHeader("x-stagewrite-reserve", "use");
+    }
     if (content.bypassesCache()) {
       setHeader("x-stagewrite-cache", "bypass");
     }

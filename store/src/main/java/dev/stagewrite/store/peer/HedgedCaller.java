@@ -1,5 +1,6 @@
 package dev.stagewrite.store.peer;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

@@ -10,14 +10,14 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Serves health, metrics and fault settings to callers that have the bearer token. */
 final class AdminHandler implements Handler<HttpServerRequest> {
   private static final int MAXIMUM_BODY_BYTES = 4096;
-  private final @Nullable String token;
+  private final S3ServerOptions options;
   private final KeyValueStore store;
   private final PrometheusMeterRegistry registry;
   private final FaultInjector faults;
@@ -28,11 +28,11 @@ final class AdminHandler implements Handler<HttpServerRequest> {
   }
 
   AdminHandler(
-      @Nullable String token,
+      S3ServerOptions options,
       KeyValueStore store,
       PrometheusMeterRegistry registry,
       FaultInjector faults) {
-    this.token = token;
+    this.options = options;
     this.store = store;
     this.registry = registry;
     this.faults = faults;
@@ -40,13 +40,18 @@ final class AdminHandler implements Handler<HttpServerRequest> {
 
   @Override
   public void handle(HttpServerRequest request) {
-    if (token == null
-        || !MessageDigest.isEqual(
-            ("Bearer " + token).getBytes(UTF_8),
-            String.valueOf(request.getHeader("authorization")).getBytes(UTF_8))) {
+    boolean isAdmin = hasToken(request, options.adminTokens());
+    if (!isAdmin && !hasToken(request, options.metricsTokens())) {
       request.response().putHeader("WWW-Authenticate", "Bearer");
       sendError(
           request, 401, "The request needs the header Authorization: Bearer $STAGEWRITE_TOKEN");
+      return;
+    }
+    if ("/_admin/faults".equals(request.path()) && !(isAdmin && options.allowsFaultInjection())) {
+      sendError(
+          request,
+          403,
+          "Fault injection needs STAGEWRITE_TOKEN and a node that was started with --allow-fault-injection");
       return;
     }
     switch (request.method().name() + " " + request.path()) {
@@ -75,6 +80,12 @@ final class AdminHandler implements Handler<HttpServerRequest> {
               404,
               "The paths are GET /_admin/health, GET /_admin/metrics, and GET or PUT /_admin/faults");
     }
+  }
+
+  private static boolean hasToken(HttpServerRequest request, List<String> tokens) {
+    byte[] actual = String.valueOf(request.getHeader("authorization")).getBytes(UTF_8);
+    return tokens.stream()
+        .anyMatch(token -> MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), actual));
   }
 
   private void setFaults(HttpServerRequest request, Buffer body) {

@@ -7,6 +7,7 @@ import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 
 /** Builds one page of ListObjectsV2 or ListObjects. */
 final class ObjectListing {
@@ -107,14 +108,7 @@ final class ObjectListing {
           .addOptionalElement(
               "StartAfter", request.encodeListedKey(request.getParameter("start-after")))
           .addOptionalElement("ContinuationToken", request.getParameter("continuation-token"))
-          .addOptionalElement(
-              "NextContinuationToken",
-              isTruncated
-                  ? TOKEN_VERSION
-                      + Base64.getUrlEncoder()
-                          .withoutPadding()
-                          .encodeToString(marker.getBytes(UTF_8))
-                  : "");
+          .addOptionalElement("NextContinuationToken", isTruncated ? encodeToken() : "");
     } else {
       xml.addElement("Marker", request.encodeListedKey(request.getParameter("marker")))
           .addOptionalElement("NextMarker", isTruncated ? request.encodeListedKey(marker) : "");
@@ -136,13 +130,21 @@ final class ObjectListing {
     return Response.of(xml);
   }
 
+  /** The token of an empty page has a unique suffix, because boto3 refuses a repeated token. */
+  private String encodeToken() {
+    return TOKEN_VERSION
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(marker.getBytes(UTF_8))
+        + (objects.isEmpty() && childPrefixes.isEmpty() ? "." + UUID.randomUUID() : "");
+  }
+
   private static String decodeToken(String token) {
     try {
       if (!token.startsWith(TOKEN_VERSION)) {
         throw new IllegalArgumentException("unknown token version");
       }
       return new String(
-          Base64.getUrlDecoder().decode(token.substring(TOKEN_VERSION.length())), UTF_8);
+          Base64.getUrlDecoder().decode(token.split("\\.", 2)[0].substring(TOKEN_VERSION.length())),
+          UTF_8);
     } catch (IllegalArgumentException e) {
       throw S3Error.INVALID_ARGUMENT.createException(
           "The continuation-token is invalid: " + e.getMessage());

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * sent.
  */
 final class RequestBody {
-  // MD5 costs 1.5 CPU seconds per GB, so only a small body gets S3's MD5 ETag without asking.
+  // SDKs that send no checksum compare the ETag with the body's MD5. It costs 1.5 CPU seconds per
+  // GB, so a body above this size that has another checksum gets an opaque ETag.
   private static final int MD5_LIMIT_BYTES = 64 << 10;
   // The backend buffers by itself, and leaves an append incomplete only as backpressure.
   private static final long PENDING_LIMIT_BYTES = 256 << 10;
@@ -30,7 +31,7 @@ final class RequestBody {
   private final String payloadHash;
   private final @Nullable ChunkDecoder decoder;
   private final @Nullable Digest sha256;
-  private final @Nullable Digest md5;
+  private @Nullable Digest md5;
   private final Map<String, Digest> checksums = new HashMap<>();
   private final Promise<Verified> result = Promise.promise();
   private Function<Buffer, Future<Void>> sink = unused -> Future.succeededFuture();
@@ -64,10 +65,6 @@ final class RequestBody {
       throw S3Error.ENTITY_TOO_LARGE.createException(
           "The body has " + sizeBytes + " bytes; the limit is " + limitBytes);
     }
-    md5 =
-        sizeBytes <= MD5_LIMIT_BYTES || request.getHeader("content-md5") != null
-            ? Digest.ofHash("MD5")
-            : null;
   }
 
   long getSizeBytes() {
@@ -117,6 +114,11 @@ final class RequestBody {
 
   private Future<Verified> streamTo(Function<Buffer, Future<Void>> dataSink) {
     sink = dataSink;
+    if (sizeBytes <= MD5_LIMIT_BYTES
+        || checksums.isEmpty()
+        || request.getHeader("content-md5") != null) {
+      md5 = Digest.ofHash("MD5");
+    }
     HttpServerRequest http = request.getHttp();
     if (http.response().closed()) {
       return Future.failedFuture(createIncompleteException());

@@ -31,7 +31,7 @@ public final class S3Server {
     S3Server server = new S3Server();
     int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);
-    AdminHandler admin = new AdminHandler(options.adminToken(), store, registry, faults);
+    AdminHandler admin = new AdminHandler(options, store, registry, faults);
     Counter connectionFailures =
         Counter.builder("stagewrite.s3.connection.failures")
             .description("Connections that failed before their first request")

@@ -1,25 +1,33 @@
 package dev.stagewrite.store.s3;
 
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The address, credentials and certificate of the S3 port.
+ * The address, credentials and certificate of the S3 port. Each list holds the primary credential
+ * and, during a rotation, a secondary one.
  *
  * @param port the port, or 0 for any free port
- * @param readerKey a key pair that may only read and list
- * @param adminToken the bearer token of {@code /_admin}; without one, those paths refuse every
- *     request
+ * @param readerKeys key pairs that may only read and list
+ * @param adminTokens bearer tokens for all of {@code /_admin}
+ * @param metricsTokens bearer tokens for health and metrics only
  * @param tls the certificate; without one, the port speaks plain HTTP
  */
 public record S3ServerOptions(
     String host,
     int port,
-    KeyPair writerKey,
-    @Nullable KeyPair readerKey,
-    @Nullable String adminToken,
+    List<KeyPair> writerKeys,
+    List<KeyPair> readerKeys,
+    List<String> adminTokens,
+    List<String> metricsTokens,
+    boolean allowsFaultInjection,
     @Nullable TlsFiles tls) {
   /** An access key and its secret. */
   public record KeyPair(String accessKey, String secretKey) {
@@ -32,36 +40,56 @@ public record S3ServerOptions(
   /** The PEM files of a certificate chain and its private key. */
   public record TlsFiles(String certificatePath, String keyPath) {}
 
-  /** Rejects a read-only key that would be indistinguishable from the writer's. */
+  /** Rejects credentials whose permissions would be ambiguous. */
   public S3ServerOptions {
-    if (readerKey != null && readerKey.accessKey().equals(writerKey.accessKey())) {
+    Set<String> accessKeys = new HashSet<>();
+    for (KeyPair key : Stream.concat(writerKeys.stream(), readerKeys.stream()).toList()) {
+      if (!accessKeys.add(key.accessKey())) {
+        throw new IllegalArgumentException(
+            "The access key '"
+                + key.accessKey()
+                + "' is set twice: STAGEWRITE_READER_ACCESS_KEY_ID and the secondary keys must differ from AWS_ACCESS_KEY_ID and from each other");
+      }
+    }
+    if (!Collections.disjoint(adminTokens, metricsTokens)) {
       throw new IllegalArgumentException(
-          "STAGEWRITE_READER_ACCESS_KEY_ID must differ from AWS_ACCESS_KEY_ID");
+          "STAGEWRITE_METRICS_TOKEN must differ from STAGEWRITE_TOKEN");
     }
   }
 
   /** Reads the credentials and the certificate from environment variables. */
   public static S3ServerOptions fromVariables(
-      String host, int port, Map<String, String> variables) {
+      String host, int port, boolean allowsFaultInjection, Map<String, String> variables) {
+    if (readKeys(variables, "AWS_").isEmpty()) {
+      throw new IllegalArgumentException("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set");
+    }
     return new S3ServerOptions(
         host,
         port,
-        readPair(variables, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", KeyPair::new)
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set")),
-        readPair(
-                variables,
-                "STAGEWRITE_READER_ACCESS_KEY_ID",
-                "STAGEWRITE_READER_SECRET_ACCESS_KEY",
-                KeyPair::new)
-            .orElse(null),
-        Optional.ofNullable(variables.get("STAGEWRITE_TOKEN"))
-            .filter(token -> !token.isEmpty())
-            .orElse(null),
+        readKeys(variables, "AWS_", "STAGEWRITE_SECONDARY_"),
+        readKeys(variables, "STAGEWRITE_READER_", "STAGEWRITE_SECONDARY_READER_"),
+        readTokens(variables, "STAGEWRITE_TOKEN", "STAGEWRITE_SECONDARY_TOKEN"),
+        readTokens(variables, "STAGEWRITE_METRICS_TOKEN", "STAGEWRITE_SECONDARY_METRICS_TOKEN"),
+        allowsFaultInjection,
         readPair(variables, "STAGEWRITE_TLS_CERTIFICATE", "STAGEWRITE_TLS_KEY", TlsFiles::new)
             .orElse(null));
+  }
+
+  private static List<KeyPair> readKeys(Map<String, String> variables, String... prefixes) {
+    return Stream.of(prefixes)
+        .flatMap(
+            prefix ->
+                readPair(
+                    variables, prefix + "ACCESS_KEY_ID", prefix + "SECRET_ACCESS_KEY", KeyPair::new)
+                    .stream())
+        .toList();
+  }
+
+  private static List<String> readTokens(Map<String, String> variables, String... names) {
+    return Stream.of(names)
+        .map(name -> variables.getOrDefault(name, ""))
+        .filter(token -> !token.isEmpty())
+        .toList();
   }
 
   private static <T> Optional<T> readPair(

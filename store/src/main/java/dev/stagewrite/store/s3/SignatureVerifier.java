@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -142,11 +143,12 @@ final class SignatureVerifier {
       throw S3Error.AUTHORIZATION_HEADER_MALFORMED.createException(
           "The credential is not ACCESS_KEY/DATE/REGION/s3/aws4_request");
     }
-    boolean isWriter = options.writerKey().accessKey().equals(matcher.group(1));
-    KeyPair keyPair = isWriter ? options.writerKey() : options.readerKey();
-    if (keyPair == null || !keyPair.accessKey().equals(matcher.group(1))) {
-      throw S3Error.INVALID_ACCESS_KEY_ID.createException("The access key is unknown");
-    }
+    KeyPair keyPair =
+        Stream.concat(options.writerKeys().stream(), options.readerKeys().stream())
+            .filter(key -> key.accessKey().equals(matcher.group(1)))
+            .findFirst()
+            .orElseThrow(
+                () -> S3Error.INVALID_ACCESS_KEY_ID.createException("The access key is unknown"));
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(
@@ -154,7 +156,7 @@ final class SignatureVerifier {
       for (String part : matcher.group(2).split("/", -1)) {
         mac.init(new SecretKeySpec(mac.doFinal(part.getBytes(UTF_8)), mac.getAlgorithm()));
       }
-      return new SigningKey(mac, matcher.group(2), isWriter);
+      return new SigningKey(mac, matcher.group(2), options.writerKeys().contains(keyPair));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -130,4 +130,23 @@ class ListingTest extends ServerFixture {
     setFaults("{\"listingStalenessMillis\":200}");
     assertThat(listNames("", "", 10)).containsExactly("future");
   }
+
+  @Test
+  void emptyPagesRepeatNoToken() throws Exception {
+    putText("key", "text");
+    setFaults("{\"emptyPageRate\":1}");
+    String first = client.listObjectsV2(request -> request.bucket(BUCKET)).nextContinuationToken();
+    String second =
+        client
+            .listObjectsV2(request -> request.bucket(BUCKET).continuationToken(first))
+            .nextContinuationToken();
+    assertThat(second).isNotEqualTo(first);
+    setFaults("{}");
+    assertThat(
+            client
+                .listObjectsV2(request -> request.bucket(BUCKET).continuationToken(second))
+                .contents())
+        .extracting(object -> object.key())
+        .contains("key");
+  }
 }

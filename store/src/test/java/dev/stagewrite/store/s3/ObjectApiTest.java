@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.store.backend.CachePolicy;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.zip.Checksum;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -379,6 +381,24 @@ class ObjectApiTest extends ServerFixture {
       } catch (S3Exception e) {
         assertThat(e.statusCode()).as(range).isEqualTo(416);
       }
+    }
+  }
+
+  @Test
+  void largeBodyWithoutChecksumHasMd5Etag() {
+    byte[] content = generateBytes(3_000_000);
+    try (S3Client s3 =
+        buildClient("writer", "writer-secret")
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .build()) {
+      assertThat(
+              s3.putObject(
+                      request -> request.bucket(BUCKET).key("key"), RequestBody.fromBytes(content))
+                  .eTag())
+          .isEqualTo(
+              "\""
+                  + HexFormat.of().formatHex(Digest.createMessageDigest("MD5").digest(content))
+                  + "\"");
     }
   }
 }

@@ -53,10 +53,14 @@ abstract class ServerFixture {
           .build();
 
   int startServer(Map<String, String> variables) {
+    return startServer(variables, true);
+  }
+
+  int startServer(Map<String, String> variables, boolean allowsFaultInjection) {
     return S3Server.start(
             vertx,
             backend,
-            S3ServerOptions.fromVariables("127.0.0.1", 0, variables),
+            S3ServerOptions.fromVariables("127.0.0.1", 0, allowsFaultInjection, variables),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
         .await()
         .getPort();
@@ -90,6 +94,11 @@ abstract class ServerFixture {
 
   HttpResponse<String> sendAdmin(String method, String path, String token, String body)
       throws Exception {
+    return sendAdmin(endpoint, method, path, token, body);
+  }
+
+  static HttpResponse<String> sendAdmin(
+      URI endpoint, String method, String path, String token, String body) throws Exception {
     return HTTP.send(
         HttpRequest.newBuilder(endpoint.resolve("/_admin/" + path))
             .header("Authorization", "Bearer " + token)

@@ -78,7 +78,7 @@ final class InProcessStore implements AutoCloseable {
 
   Port openPort(Map<String, String> variables) {
     Map<String, String> merged = addCredentials(variables);
-    S3ServerOptions options = S3ServerOptions.fromVariables("127.0.0.1", 0, merged);
+    S3ServerOptions options = S3ServerOptions.fromVariables("127.0.0.1", 0, true, merged);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     int port = S3Server.start(vertx, backend, options, registry).await().getPort();
     return new Port(
