@@ -5,30 +5,31 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,8 +46,9 @@ public final class LocalObjectStore implements ObjectStore {
   // every object that the protocol replaces, get an ETag from their content.
   private static final int CONTENT_ETAG_LIMIT_BYTES = 4096;
   private static final int BUFFER_BYTES = 256 * 1024;
-  // A file lock belongs to the process, so threads need a lock of their own.
-  private static final Object PROCESS_LOCK = new Object();
+  // A file lock belongs to the process, and closing any channel of the file releases it, so threads
+  // need a lock of their own. A string literal is the same object in every class loader.
+  private static final Object PROCESS_LOCK = "Stagewrite local object store lock";
   private static final int WRITE_ATTEMPT_COUNT = 10;
   // Covers data/<job>/<hash>, and never reaches far above a table.
   private static final int PRUNED_DIRECTORY_DEPTH = 2;
@@ -61,7 +63,7 @@ public final class LocalObjectStore implements ObjectStore {
         "read",
         location,
         () -> {
-          while (Files.isRegularFile(path)) {
+          while (LocalFiles.isRegularFile(path)) {
             String fileEtag = getFileEtag(path);
             byte[] content = Files.readAllBytes(path);
             // Its writer may not have synced the name yet, and the caller may act on what it reads.
@@ -79,10 +81,7 @@ public final class LocalObjectStore implements ObjectStore {
 
   @Override
   public Optional<ObjectInfo> headObject(Location location) {
-    Path path = location.toPath();
-    return Files.isRegularFile(path)
-        ? access("read", location, () -> describeFile(path))
-        : Optional.empty();
+    return access("read", location, () -> describeFile(location.toPath()));
   }
 
   @Override
@@ -185,7 +184,7 @@ public final class LocalObjectStore implements ObjectStore {
         Files.createLink(path, temporaryPath);
         return true;
       } catch (FileAlreadyExistsException e) {
-        if (Files.isDirectory(path)) {
+        if (LocalFiles.isDirectory(path)) {
           throw new IOException("the path is a directory", e);
         }
         if (condition instanceof WriteCondition.IfAbsent) {
@@ -225,16 +224,17 @@ public final class LocalObjectStore implements ObjectStore {
   public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
     List<ObjectInfo> objects = new ArrayList<>();
     List<Location> prefixes = new ArrayList<>();
-    for (Path path : findPaths(prefix, depth)) {
-      String name = String.valueOf(path.getFileName());
-      if (depth == Depth.CHILDREN && Files.isDirectory(path)) {
-        if (containsFile(path)) {
-          prefixes.add(Location.of(path));
-        }
-      } else if (!name.startsWith(TEMPORARY_PREFIX) && !name.equals(LOCK_NAME)) {
-        headObject(Location.of(path)).ifPresent(objects::add);
-      }
-    }
+    findEntries(prefix, depth)
+        .forEach(
+            (path, attributes) -> {
+              if (attributes.isDirectory()) {
+                if (containsFile(Location.of(path))) {
+                  prefixes.add(Location.of(path));
+                }
+              } else if (!String.valueOf(path.getFileName()).startsWith(TEMPORARY_PREFIX)) {
+                headObject(Location.of(path)).ifPresent(objects::add);
+              }
+            });
     return new ListPage(objects, prefixes, null);
   }
 
@@ -246,7 +246,7 @@ public final class LocalObjectStore implements ObjectStore {
         Path path = location.toPath();
         // A directory without a lock file has had no replacement, and its deletes need not create
         // one.
-        if (Files.exists(path.resolveSibling(LOCK_NAME))) {
+        if (LocalFiles.isRegularFile(path.resolveSibling(LOCK_NAME))) {
           runLocked(path, () -> Files.deleteIfExists(path));
         } else {
           Files.deleteIfExists(path);
@@ -277,7 +277,7 @@ public final class LocalObjectStore implements ObjectStore {
 
   @Override
   public List<IncompleteUpload> listIncompleteUploads(Location prefix) {
-    return findPaths(prefix, Depth.DESCENDANTS).stream()
+    return findEntries(prefix, Depth.DESCENDANTS).keySet().stream()
         .map(Location::of)
         .filter(location -> location.getName().startsWith(TEMPORARY_PREFIX))
         .map(location -> new IncompleteUpload(location, location.getName()))
@@ -295,56 +295,34 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   /** As on S3, a prefix exists only while something is stored below it. */
-  private static boolean containsFile(Path directory) {
-    return access(
-            "list",
-            Location.of(directory),
-            () -> {
-              try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
-                for (Path child : children) {
-                  if (Files.isDirectory(child) ? containsFile(child) : !child.endsWith(LOCK_NAME)) {
-                    return true;
-                  }
-                }
-                return false;
-              }
-            })
-        .orElse(false);
+  private static boolean containsFile(Location prefix) {
+    return findEntries(prefix, Depth.CHILDREN).entrySet().stream()
+        .anyMatch(
+            entry -> !entry.getValue().isDirectory() || containsFile(Location.of(entry.getKey())));
   }
 
-  private static List<Path> findPaths(Location prefix, Depth depth) {
-    List<Path> paths = new ArrayList<>();
-    if (Files.isDirectory(prefix.toPath())) {
-      access(
-          "list",
-          prefix,
-          () ->
-              Files.walkFileTree(
-                  prefix.toPath(),
-                  Set.of(FileVisitOption.FOLLOW_LINKS),
-                  depth == Depth.CHILDREN ? 1 : Integer.MAX_VALUE,
-                  new SimpleFileVisitor<>() {
-                    @Override
-                    public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-                      paths.add(path);
-                      return FileVisitResult.CONTINUE;
-                    }
-
-                    @Override
-                    public FileVisitResult visitFileFailed(Path path, IOException failure)
-                        throws IOException {
-                      return failure instanceof NoSuchFileException
-                          ? FileVisitResult.CONTINUE
-                          : super.visitFileFailed(path, failure);
-                    }
-                  }));
-    }
-    Collections.sort(paths);
-    return paths;
+  /** Returns the entries other than lock files. With DESCENDANTS, none is a directory. */
+  private static SortedMap<Path, BasicFileAttributes> findEntries(Location prefix, Depth depth) {
+    SortedMap<Path, BasicFileAttributes> entries = new TreeMap<>();
+    access("list", prefix, () -> LocalFiles.listChildren(prefix.toPath()))
+        .orElse(Map.of())
+        .forEach(
+            (path, attributes) -> {
+              if (attributes.isDirectory() && depth == Depth.DESCENDANTS) {
+                entries.putAll(findEntries(Location.of(path), depth));
+              } else if (!path.endsWith(LOCK_NAME)) {
+                entries.put(path, attributes);
+              }
+            });
+    return entries;
   }
 
   private static ObjectInfo describeFile(Path path) throws IOException {
-    long sizeBytes = Files.size(path);
+    long sizeBytes =
+        LocalFiles.findAttributes(path)
+            .filter(BasicFileAttributes::isRegularFile)
+            .orElseThrow(() -> new NoSuchFileException(path.toString()))
+            .size();
     return new ObjectInfo(
         Location.of(path),
         sizeBytes,
@@ -365,7 +343,7 @@ public final class LocalObjectStore implements ObjectStore {
   /** Also syncs the name of a directory that exists: its creator may not have done so yet. */
   private void createDirectories(Path directory) throws IOException {
     Path parent = directory.getParent();
-    boolean isPresent = Files.isDirectory(directory);
+    boolean isPresent = LocalFiles.isDirectory(directory);
     if (parent == null || (isPresent && syncedDirectories.contains(directory))) {
       return;
     }
@@ -374,7 +352,7 @@ public final class LocalObjectStore implements ObjectStore {
       try {
         Files.createDirectory(directory);
       } catch (FileAlreadyExistsException e) {
-        if (Files.isRegularFile(directory)) {
+        if (LocalFiles.isRegularFile(directory)) {
           throw e;
         }
       }
@@ -386,12 +364,23 @@ public final class LocalObjectStore implements ObjectStore {
     syncedDirectories.add(directory);
   }
 
-  /** Skips a read-only directory, whose file system may not support the call. */
+  /** Ignores a failure in a read-only directory, whose file system may not support the call. */
   private static void syncDirectory(Path directory) throws IOException {
-    if (Files.isWritable(directory)) {
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    } catch (IOException e) {
+      if (e instanceof NoSuchFileException || !isReadOnly(directory)) {
+        throw e;
       }
+    }
+  }
+
+  private static boolean isReadOnly(Path directory) throws IOException {
+    try {
+      directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+      return false;
+    } catch (FileSystemException e) {
+      return e instanceof AccessDeniedException || Files.getFileStore(directory).isReadOnly();
     }
   }
 

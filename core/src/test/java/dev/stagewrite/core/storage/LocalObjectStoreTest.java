@@ -1,13 +1,27 @@
 package dev.stagewrite.core.storage;
 
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
+import java.io.File;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,5 +72,107 @@ class LocalObjectStoreTest extends ObjectStoreContract {
         ErrorCode.FAILURE,
         "is a directory",
         () -> putText("name", "text", WriteCondition.IF_ABSENT));
+  }
+
+  @Test
+  void failedStatIsNotAbsence() throws IOException {
+    putText("input/0.parquet", "text", WriteCondition.NONE);
+    // Every stat of a link to itself fails with ELOOP.
+    Path loop = directory.resolve("input/1.parquet");
+    Files.createSymbolicLink(loop, loop);
+    assertFailure(ErrorCode.FAILURE, "1.parquet", () -> store.getObject(Location.of(loop)));
+    assertFailure(ErrorCode.FAILURE, "1.parquet", () -> store.headObject(Location.of(loop)));
+    for (ObjectStore.Depth depth : ObjectStore.Depth.values()) {
+      assertFailure(ErrorCode.FAILURE, "1.parquet", () -> listNames(getRoot(), depth));
+    }
+    assertThat(store.getObject(getRoot().resolve("input/0.parquet/metadata/name"))).isEmpty();
+  }
+
+  @Test
+  void listingRefusesDanglingLinkUnlessItIsHidden() throws IOException {
+    Files.createSymbolicLink(directory.resolve(".#editor-lock"), Path.of("missing"));
+    assertThat(listNames(getRoot(), ObjectStore.Depth.DESCENDANTS)).isEmpty();
+    Files.createSymbolicLink(directory.resolve("month=2"), Path.of("missing"));
+    assertFailure(
+        ErrorCode.FAILURE, "month=2", () -> listNames(getRoot(), ObjectStore.Depth.DESCENDANTS));
+  }
+
+  @Test
+  void syncsNewDirectoriesThenContentThenName(@TempDir Path recordingDirectory) throws IOException {
+    Path recordingFile = recordingDirectory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      String etag = putText("job/state", "1", WriteCondition.IF_ABSENT).orElseThrow();
+      assertThat(putText("job/state", "2", WriteCondition.ifUnchanged(etag))).isPresent();
+      assertThat(putText("job/state", "3", WriteCondition.IF_ABSENT)).isEmpty();
+      store.readObject(getRoot().resolve("job/state"));
+      recording.dump(recordingFile);
+    }
+    assertThat(
+            RecordingFile.readAllEvents(recordingFile).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> event.getString("path"))
+                .filter(path -> path.startsWith(directory.toString()))
+                .map(
+                    path ->
+                        path.substring(directory.toString().length())
+                            .replaceFirst("\\.stagewrite-upload-.*", "content")))
+        .containsExactly(
+            "", "/job/content", "/job", "/job/content", "/job", "/job/content", "/job", "/job");
+  }
+
+  @Test
+  void conditionalWriteWaitsForLockOfAnotherProcess() throws Exception {
+    Path counter = Files.writeString(directory.resolve("counter"), "0");
+    Process process;
+    try (FileChannel lockChannel =
+        FileChannel.open(
+            directory.resolve(".stagewrite-lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lockChannel.lock();
+      process =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  CounterIncrementer.class.getName(),
+                  counter.toString())
+              .start();
+      assertThat(process.inputReader(UTF_8).readLine()).isEqualTo("started");
+      assertThat(process.waitFor(1, TimeUnit.SECONDS)).isFalse();
+      assertThat(counter).hasContent("0");
+    }
+    CounterIncrementer.main(new String[] {counter.toString()});
+    assertThat(process.waitFor()).isZero();
+    assertThat(counter).hasContent(String.valueOf(2 * CounterIncrementer.INCREMENT_COUNT));
+  }
+
+  @Test
+  void classLoadersLoseNoConditionalWrite() throws IOException {
+    Path counter = Files.writeString(directory.resolve("counter"), "0");
+    List<URL> classPath = new ArrayList<>();
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, 0)) {
+      classPath.add(Path.of(entry).toUri().toURL());
+    }
+    int loaderCount = 4;
+    Parallelism.ofThreads(loaderCount)
+        .forEachIndex(
+            loaderCount,
+            index -> {
+              try (URLClassLoader loader =
+                  new URLClassLoader(
+                      classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+                loader
+                    .loadClass(CounterIncrementer.class.getName())
+                    .getMethod("main", String[].class)
+                    .invoke(null, (Object) new String[] {counter.toString()});
+              } catch (IOException | ReflectiveOperationException e) {
+                throw new IllegalStateException(e);
+              }
+            });
+    assertThat(counter)
+        .hasContent(String.valueOf(loaderCount * CounterIncrementer.INCREMENT_COUNT));
   }
 }
