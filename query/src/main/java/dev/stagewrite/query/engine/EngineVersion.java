@@ -1,0 +1,19 @@
+package dev.stagewrite.query.engine;
+
+import java.util.Set;
+
+/** The version of the embedded DuckDB, which a process knows without loading it. */
+public final class EngineVersion {
+  /** The result of DuckDB's {@code version()}. */
+  public static final String CURRENT = "v2.0.1";
+
+  /** The versions that return the hash in {@code EngineVersionTest}. */
+  private static final Set<String> VERSIONS_WITH_EQUAL_HASHES = Set.of("v2.0.0", CURRENT);
+
+  private EngineVersion() {}
+
+  /** Returns whether batches of a job that was planned with {@code version} can run here. */
+  public static boolean isCompatible(String version) {
+    return VERSIONS_WITH_EQUAL_HASHES.contains(version);
+  }
+}
