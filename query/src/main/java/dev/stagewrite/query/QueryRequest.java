@@ -152,7 +152,7 @@ public record QueryRequest(
         "sql",
         sql,
         "inputs",
-        encodeOption(new TreeMap<>(inputs)),
+        encodeOption(normalizeInputs()),
         "mode",
         mode.getOptionValue(),
         "partition-by",
@@ -171,5 +171,12 @@ public record QueryRequest(
 
   private static String encodeOption(Object value) {
     return new String(Json.encodeValue(value), UTF_8);
+  }
+
+  private Map<String, List<Location>> normalizeInputs() {
+    Map<String, List<Location>> normalized = new TreeMap<>(inputs);
+    normalized.replaceAll(
+        (name, locations) -> locations.stream().map(Location::removeTrailingSlash).toList());
+    return normalized;
   }
 }

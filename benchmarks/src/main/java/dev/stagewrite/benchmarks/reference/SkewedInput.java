@@ -10,6 +10,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.input.parquet.FileSelection;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.type.SqlType;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The reference input with the same row groups, of which the second half lies in one file. */
 public final class SkewedInput {
@@ -41,7 +43,19 @@ public final class SkewedInput {
         ParquetFooter footer = ParquetFooter.read(store, file, null, Files.size(file.toPath()));
         selections.add(
             new FileSelection(
-                footer, footer.getMetadata().getRow_groups(), footer.getFields(), List.of()));
+                footer,
+                IntStream.range(0, footer.getMetadata().getRow_groupsSize()).boxed().toList(),
+                footer.getFields().stream()
+                    .map(
+                        field ->
+                            new FileSelection.CopiedField(
+                                field,
+                                field
+                                    .node()
+                                    .toElements(
+                                        field.getName(), field.node().getType(SqlType.TIMESTAMP))))
+                    .toList(),
+                List.of()));
       }
     }
     Path path = localInputs.resolve("large.parquet").toPath();

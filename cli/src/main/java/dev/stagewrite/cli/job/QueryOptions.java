@@ -116,7 +116,7 @@ public final class QueryOptions {
       }
       locations
           .computeIfAbsent(input.substring(0, separator), name -> new ArrayList<>())
-          .add(Location.parse(input.substring(separator + 1)));
+          .add(Location.parseInput(input.substring(separator + 1)));
     }
     return QueryRequest.of(resolveJobId(), table.getLocation(), sqlText, locations)
         .withMode(getMode())

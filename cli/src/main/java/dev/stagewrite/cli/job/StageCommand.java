@@ -63,7 +63,7 @@ final class StageCommand implements Runnable {
       StagingSummary summary =
           StagingSummary.stageBatches(
               openedJob, index, index, unused -> stageFiles(engine, openedJob));
-      long rowCount = ParquetImporter.countRows(engine, files);
+      long rowCount = ParquetImporter.countRows(files);
       if (rowCount != summary.rowCount()) {
         throw StagewriteException.ofInvalidInput(
             "Batch %d of job '%s' is staged with %d rows, but these files have %d and were not added. Pass all files of a batch in one call; to replace a staged batch, abort the job",

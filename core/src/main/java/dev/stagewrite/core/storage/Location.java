@@ -47,6 +47,20 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
     return of(Path.of(path));
   }
 
+  /**
+   * As {@link #parse}, for the input of a query: a trailing slash stays, and selects the prefix
+   * even if an object has its name.
+   */
+  public static Location parseInput(String text) {
+    Location location = parse(text);
+    return text.endsWith("/") ? location.resolve("") : location;
+  }
+
+  /** Returns this location without the slash that {@link #parseInput} keeps. */
+  public Location removeTrailingSlash() {
+    return uri.endsWith("/") ? parse(uri) : this;
+  }
+
   /** Returns the location of a local path. */
   public static Location of(Path path) {
     return new Location(FILE_SCHEME + path.toAbsolutePath().normalize());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;

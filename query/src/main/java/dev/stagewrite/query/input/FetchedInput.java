@@ -1,7 +1,5 @@
 package dev.stagewrite.query.input;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
@@ -12,12 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.SchemaElement;
@@ -29,26 +24,13 @@ public final class FetchedInput implements AutoCloseable {
   private final InputFetcher fetcher;
   private final PinnedInput input;
   private final Set<String> columnNames;
-  private final Map<List<SchemaElement>, Scan> scans = new LinkedHashMap<>();
+  private final ColumnConversions conversions;
+  private final List<LocalFile> localFiles = new ArrayList<>();
   private final List<ScratchFile> files = new ArrayList<>();
   private volatile boolean isClosed;
 
-  /** The files that have one schema. */
-  private record Scan(
-      Map<String, String> conversions, List<Path> paths, List<CopiedRowGroup> rowGroups) {
-    String formatSelect(String sourceSql, Set<String> unconvertedColumns) {
-      StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
-      conversions.forEach(
-          (name, conversion) ->
-              selectList.add(
-                  (unconvertedColumns.contains(name) ? "" : conversion + " AS ")
-                      + Sql.quoteIdentifier(name)));
-      return "SELECT " + selectList + " FROM " + sourceSql;
-    }
-  }
-
   /**
-   * A local file that holds all rows of an input.
+   * A local file that holds adjacent rows of an input.
    *
    * @param mapping a prefix of the file, possibly empty, that is valid until the input is closed
    */
@@ -59,48 +41,40 @@ public final class FetchedInput implements AutoCloseable {
     this.fetcher = fetcher;
     this.input = input;
     this.columnNames = columnNames;
+    conversions =
+        new ColumnConversions(
+            input.columns().stream()
+                .filter(column -> columnNames.contains(column.name()))
+                .toList());
   }
 
-  void addFile(
-      Map<String, String> conversions,
-      List<SchemaElement> schema,
-      List<CopiedRowGroup> rowGroups,
-      ScratchFile file) {
+  ColumnConversions getConversions() {
+    return conversions;
+  }
+
+  void addFile(List<SchemaElement> schema, List<CopiedRowGroup> rowGroups, ScratchFile file) {
     files.add(file);
-    Scan scan =
-        scans.computeIfAbsent(
-            schema, key -> new Scan(conversions, new ArrayList<>(), new ArrayList<>()));
-    scan.paths().add(file.getPath());
-    scan.rowGroups().addAll(rowGroups);
+    localFiles.add(new LocalFile(file.getPath(), file.getMapping(), schema, rowGroups));
   }
 
   /** Returns the local file, if there is exactly one. */
   public Optional<LocalFile> findOnlyFile() {
-    if (files.size() != 1) {
-      return Optional.empty();
-    }
-    Map.Entry<List<SchemaElement>, Scan> scan = scans.entrySet().iterator().next();
-    return Optional.of(
-        new LocalFile(
-            files.get(0).getPath(),
-            files.get(0).getMapping(),
-            scan.getKey(),
-            scan.getValue().rowGroups()));
+    return localFiles.size() == 1 ? Optional.of(localFiles.get(0)) : Optional.empty();
   }
 
   /**
-   * As {@link #getSelectSql}, where {@code functionSql} returns the rows of {@code file}. The
+   * As {@link #getSelectSql}, where {@code functionSql} returns the rows of the only file. The
    * {@code unconvertedColumns} keep the function's types.
    */
-  public String formatSelectFrom(
-      LocalFile file, String functionSql, Set<String> unconvertedColumns) {
-    return addPlaceholders(
-        requireNonNull(scans.get(file.schema())).formatSelect(functionSql, unconvertedColumns));
+  public String formatSelectFrom(String functionSql, Set<String> unconvertedColumns) {
+    return addPlaceholders(conversions.formatSelect(functionSql, unconvertedColumns));
   }
 
-  /** Returns the input's filters with parsed constants. */
+  /** Returns the input's filters that also hold for the stored values. */
   public List<RangeFilter> listFilters() {
-    return RangeFilter.parseFilters(input.filters(), input.columns());
+    return RangeFilter.parseFilters(input.filters(), input.columns()).stream()
+        .filter(filter -> !conversions.isComputed(filter.column().name()))
+        .toList();
   }
 
   /**
@@ -111,7 +85,7 @@ public final class FetchedInput implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("Input '" + input.name() + "' is closed");
     }
-    if (scans.isEmpty()) {
+    if (localFiles.isEmpty()) {
       return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
     }
     return addPlaceholders(formatScans());
@@ -147,13 +121,14 @@ public final class FetchedInput implements AutoCloseable {
   }
 
   private String formatScans() {
-    return scans.values().stream()
-        .map(
-            scan ->
-                scan.formatSelect(
-                    "read_parquet(" + Sql.quoteList(scan.paths()) + ", hive_partitioning = false)",
-                    Set.of()))
-        .collect(Collectors.joining(" UNION ALL "));
+    boolean hasSeveralSchemas =
+        localFiles.stream().anyMatch(file -> !file.schema().equals(localFiles.get(0).schema()));
+    return conversions.formatSelect(
+        "read_parquet(%s, hive_partitioning = false, union_by_name = %s)"
+            .formatted(
+                Sql.quoteList(localFiles.stream().map(LocalFile::path).toList()),
+                hasSeveralSchemas),
+        Set.of());
   }
 
   /**
@@ -186,7 +161,7 @@ public final class FetchedInput implements AutoCloseable {
     String message = String.valueOf(failure.getMessage());
     if (!(failure.getCause() instanceof SQLException)
         || isUnfetchedColumnFailure(failure)
-        || scans.isEmpty()
+        || localFiles.isEmpty()
         || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
       return failure;
     }
@@ -209,7 +184,7 @@ public final class FetchedInput implements AutoCloseable {
   }
 
   private Optional<StagewriteException> findScanFailure() {
-    if (scans.isEmpty()) {
+    if (localFiles.isEmpty()) {
       return Optional.empty();
     }
     // A new engine, because some corrupt content invalidates the one that read it.

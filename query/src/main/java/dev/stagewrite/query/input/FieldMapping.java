@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.input.parquet.FieldNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -63,19 +64,19 @@ public record FieldMapping(
   }
 
   /** Returns the column's current name, or null if it was dropped. */
-  @Nullable String findName(SchemaElement column) throws IOException {
-    if (column.isSetField_id()) {
-      return namesById.get(column.getField_id());
+  @Nullable String findName(FieldNode column) throws IOException {
+    if (column.id() != null) {
+      return namesById.get(column.id());
     }
     if (idsByName.isEmpty()) {
       throw new IOException(
-          "column '" + column.getName() + "' has no field id, and the table has no name mapping");
+          "column '" + column.name() + "' has no field id, and the table has no name mapping");
     }
-    Integer id = idsByName.get(column.getName());
+    Integer id = idsByName.get(column.name());
     if (id != null && id == UNMATCHABLE_ID) {
       throw new IOException(
           "column '"
-              + column.getName()
+              + column.name()
               + "' has no field ids, and its nested fields changed; rewrite the file");
     }
     return id == null ? null : namesById.get(id);
@@ -84,12 +85,11 @@ public record FieldMapping(
   /**
    * Returns the current name of a nested field. A dropped field gets a name that matches no field.
    */
-  String getNestedName(SchemaElement field) {
+  String getNestedName(FieldNode field) {
     String name =
-        field.isSetField_id()
-            ? namesById.getOrDefault(
-                field.getField_id(), "stagewrite_dropped_" + field.getField_id())
-            : "";
-    return name.isEmpty() ? field.getName() : name;
+        field.id() == null
+            ? ""
+            : namesById.getOrDefault(field.id(), "stagewrite_dropped_" + field.id());
+    return name.isEmpty() ? field.name() : name;
   }
 }

@@ -50,6 +50,9 @@ final class FileBounds {
       skipBound(input);
       input.position(input.position() + FLAG_COUNT);
     }
+    if (!input.hasRemaining()) {
+      return ValueRange.UNKNOWN;
+    }
     return new ValueRange(readBound(input), readBound(input), input.get() != 0, input.get() != 0);
   }
 

@@ -1,21 +1,21 @@
 package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.ConstantColumn;
+import dev.stagewrite.query.input.parquet.FieldNode;
 import dev.stagewrite.query.input.parquet.FileSelection;
+import dev.stagewrite.query.input.parquet.GeneratedColumn;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.input.parquet.SequenceColumn;
+import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 
 /** Matches the columns of each file with those of its input, and selects the row groups to read. */
 final class FileSelector {
@@ -24,12 +24,12 @@ final class FileSelector {
       new ConstantColumn("stagewrite_placeholder", null);
 
   private final PinnedInput input;
-  private final Set<String> columnNames;
+  private final ColumnConversions conversions;
   private final List<RangeFilter> filters;
 
-  FileSelector(PinnedInput input, Set<String> columnNames) {
+  FileSelector(PinnedInput input, ColumnConversions conversions) {
     this.input = input;
-    this.columnNames = columnNames;
+    this.conversions = conversions;
     this.filters = RangeFilter.parseFilters(input.filters(), input.columns());
   }
 
@@ -40,48 +40,53 @@ final class FileSelector {
     } catch (IOException e) {
       throw ParquetFooter.createCorruptException(file.location(), e);
     }
-    List<ParquetField> fields = new ArrayList<>();
-    List<ConstantColumn> constants = new ArrayList<>();
-    for (Column column : input.columns()) {
-      if (columnNames.contains(column.name())) {
-        ParquetField field = fieldsByName.get(SqlTypes.foldName(column.name()));
-        if (field != null) {
-          checkPrecision(file, field);
-          fields.add(adaptField(field, column));
-        } else if (file.partitionValues().containsKey(column.name())) {
-          constants.add(
-              new ConstantColumn(column.name(), file.partitionValues().get(column.name())));
-        }
-      }
-    }
-    List<RowGroup> rowGroups = new ArrayList<>();
+    List<FileSelection.CopiedField> fields = new ArrayList<>();
+    List<GeneratedColumn> generatedColumns = new ArrayList<>();
+    conversions
+        .listNames()
+        .forEach(
+            name -> {
+              ParquetField field = fieldsByName.get(SqlTypes.foldName(name));
+              if (field != null) {
+                fields.add(conversions.addField(name, adaptField(file, field)));
+              } else {
+                generateColumn(file, footer, name).ifPresent(generatedColumns::add);
+              }
+            });
+    List<Integer> rowGroupIndexes = new ArrayList<>();
     for (int index = 0; index < footer.getMetadata().getRow_groupsSize(); index++) {
       RowGroup rowGroup = footer.getMetadata().getRow_groups().get(index);
       if (rowGroup.getNum_rows() > 0
           && file.selectsRowGroup(index, ParquetFooter.getOffset(rowGroup))
           && mayMatch(rowGroup, fieldsByName)) {
-        rowGroups.add(rowGroup);
+        rowGroupIndexes.add(index);
       }
     }
     return new FileSelection(
         footer,
-        rowGroups,
+        rowGroupIndexes,
         fields,
-        fields.isEmpty() && constants.isEmpty() ? List.of(PLACEHOLDER) : constants);
+        fields.isEmpty() && generatedColumns.isEmpty() ? List.of(PLACEHOLDER) : generatedColumns);
   }
 
-  /** DuckDB would round a wider decimal to a DOUBLE. */
-  private static void checkPrecision(InputFile file, ParquetField field) {
-    for (SchemaElement element : field.elements()) {
-      if (element.getPrecision() > Column.MAXIMUM_DECIMAL_PRECISION) {
-        throw StagewriteException.ofInvalidInput(
-            "Column '%s' of %s is a decimal with precision=%d; at most %d digits can be read without loss",
-            field.getRoot().getName(),
-            file.location(),
-            element.getPrecision(),
-            Column.MAXIMUM_DECIMAL_PRECISION);
-      }
+  private Optional<GeneratedColumn> generateColumn(
+      InputFile file, ParquetFooter footer, String name) {
+    if (file.partitionValues().containsKey(name)) {
+      return Optional.of(
+          conversions.addGeneratedColumn(
+              name, copyName -> new ConstantColumn(copyName, file.partitionValues().get(name))));
     }
+    return footer
+        .getWriterMetadata()
+        .findRangeIndex()
+        .filter(
+            index ->
+                input.fieldMapping() == null
+                    && SqlTypes.foldName(index.name()).equals(SqlTypes.foldName(name)))
+        .map(
+            index ->
+                conversions.addGeneratedColumn(
+                    name, copyName -> new SequenceColumn(copyName, index.start(), index.step())));
   }
 
   private Map<String, ParquetField> matchFields(InputFile file, ParquetFooter footer)
@@ -93,12 +98,12 @@ final class FileSelector {
     for (ParquetField field : footer.getFields()) {
       String name =
           input.fieldMapping() == null
-              ? field.getRoot().getName()
-              : input.fieldMapping().findName(field.getRoot());
+              ? field.getName()
+              : input.fieldMapping().findName(field.node());
       // In Iceberg an identity partition value takes precedence over the name mapping.
       if (name == null
           || (input.fieldMapping() != null
-              && !field.getRoot().isSetField_id()
+              && field.node().id() == null
               && file.partitionValues().containsKey(name))) {
         continue;
       }
@@ -119,65 +124,16 @@ final class FileSelector {
     return true;
   }
 
-  private ParquetField adaptField(ParquetField field, Column column) {
-    List<SchemaElement> elements = new ArrayList<>();
-    for (SchemaElement element : field.elements()) {
-      SchemaElement copy = element.deepCopy();
-      if (elements.isEmpty()) {
-        copy.setName(column.name());
-      } else if (input.fieldMapping() != null) {
-        copy.setName(input.fieldMapping().getNestedName(element));
-      }
-      copy.unsetField_id();
-      elements.add(copy);
+  private ParquetField adaptField(InputFile file, ParquetField field) {
+    FieldNode node =
+        input.fieldMapping() == null
+            ? field.node()
+            : field.node().renameDescendants(input.fieldMapping()::getNestedName);
+    Optional<String> problem = node.findProblem();
+    if (problem.isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' of %s %s", field.getName(), file.location(), problem.get());
     }
-    ParquetField adapted = new ParquetField(elements, field.firstLeafIndex(), field.leafCount());
-    if (input.fieldMapping() != null) {
-      IcebergAnnotations.annotateLeaves(adapted, column.type());
-    }
-    return adapted;
-  }
-
-  /** Returns, for each needed column of the input, the expression that computes it from a copy. */
-  Map<String, String> formatConversions(FileSelection selection) {
-    Map<String, String> expressions = new HashMap<>();
-    selection
-        .constants()
-        .forEach(
-            constant -> expressions.put(constant.name(), Sql.quoteIdentifier(constant.name())));
-    Map<String, ParquetField> fields = new HashMap<>();
-    selection.fields().forEach(field -> fields.put(field.getRoot().getName(), field));
-    Map<String, String> conversions = new LinkedHashMap<>();
-    for (Column column : input.columns()) {
-      if (columnNames.contains(column.name())) {
-        ParquetField field = fields.get(column.name());
-        conversions.put(
-            column.name(),
-            "CAST("
-                + (field == null
-                    ? expressions.getOrDefault(column.name(), "NULL")
-                    : formatValue(field, column))
-                + " AS "
-                + column.type()
-                + ")");
-      }
-    }
-    return conversions;
-  }
-
-  /** A cast of an instant to a timestamp would apply the time zone. */
-  private String formatValue(ParquetField field, Column column) {
-    if (input.fieldMapping() != null) {
-      return IcebergAnnotations.formatValue(field, column);
-    }
-    SchemaElement element = field.getRoot();
-    String value = Sql.quoteIdentifier(column.name());
-    boolean isInstant =
-        element.isSetLogicalType()
-            && element.getLogicalType().isSetTIMESTAMP()
-            && element.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC();
-    return isInstant && column.type().equals("TIMESTAMP")
-        ? "make_timestamp(epoch_us(" + value + "))"
-        : value;
+    return new ParquetField(node, field.firstLeafIndex(), field.leafCount());
   }
 }

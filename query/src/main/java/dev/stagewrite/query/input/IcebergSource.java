@@ -8,11 +8,13 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoreFileIo;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -82,6 +84,8 @@ public final class IcebergSource implements InputSource {
   private final BucketIndex bucketIndex = new BucketIndex();
   private final List<ManifestFile> manifests;
 
+  private record SequencedFile(long sequenceNumber, InputFile file) {}
+
   /**
    * Opens a snapshot, which is null for a table that never had one. The current snapshot is read
    * with the current schema, and any other with its own. Delete files are refused.
@@ -115,6 +119,7 @@ public final class IcebergSource implements InputSource {
             ? List.of()
             : snapshot.allManifests(fileIo).stream()
                 .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
+                .sorted(Comparator.comparingLong(manifest -> getCommitMillis(metadata, manifest)))
                 .toList();
     for (ManifestFile manifest : manifests) {
       if (manifest.content() != ManifestContent.DATA) {
@@ -129,6 +134,13 @@ public final class IcebergSource implements InputSource {
           countLiveFiles(manifests),
           findTotal(SnapshotSummary.TOTAL_DATA_FILES_PROP));
     }
+  }
+
+  /** Orders the appends of format version 1, which has no sequence numbers. */
+  private static long getCommitMillis(TableMetadata metadata, ManifestFile manifest) {
+    Snapshot origin =
+        manifest.snapshotId() == null ? null : metadata.snapshot(manifest.snapshotId());
+    return origin == null || manifest.sequenceNumber() > 0 ? 0 : origin.timestampMillis();
   }
 
   private @Nullable Long findTotal(String property) {
@@ -239,6 +251,8 @@ public final class IcebergSource implements InputSource {
             .map(manifests, manifest -> readManifest(manifest, specs, filter))
             .stream()
             .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(SequencedFile::sequenceNumber))
+            .map(SequencedFile::file)
             .toList();
     return new PinnedInput(
         name,
@@ -260,10 +274,10 @@ public final class IcebergSource implements InputSource {
     return ids;
   }
 
-  private List<InputFile> readManifest(
+  private List<SequencedFile> readManifest(
       ManifestFile manifest, Map<Integer, PartitionSpec> specs, Expression filter) {
     PartitionSpec spec = requireNonNull(specs.get(manifest.partitionSpecId()));
-    List<InputFile> files = new ArrayList<>();
+    List<SequencedFile> files = new ArrayList<>();
     if (!ManifestEvaluator.forRowFilter(filter, spec, true).eval(manifest)) {
       return files;
     }
@@ -303,15 +317,17 @@ public final class IcebergSource implements InputSource {
         Location fileLocation = parseLocation(file.location());
         bucketRecorder.accept(fileLocation, file.partition());
         files.add(
-            new InputFile(
-                fileLocation,
-                file.fileSizeInBytes(),
-                null,
-                values,
-                null,
-                null,
-                Objects.requireNonNullElse(file.splitOffsets(), List.of()),
-                null));
+            new SequencedFile(
+                Objects.requireNonNullElse(file.dataSequenceNumber(), 0L),
+                new InputFile(
+                    fileLocation,
+                    file.fileSizeInBytes(),
+                    null,
+                    values,
+                    null,
+                    null,
+                    Objects.requireNonNullElse(file.splitOffsets(), List.of()),
+                    null)));
       }
       checkFileCount(manifest.path(), fileCount, countLiveFiles(List.of(manifest)));
       return files;

@@ -2,9 +2,9 @@ package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -15,38 +15,37 @@ final class IcebergTypes {
 
   static List<Column> toColumns(Schema schema) {
     return schema.columns().stream()
-        .map(field -> new Column(field.name(), toSqlType(field)))
+        .map(field -> new Column(field.name(), toSqlType(field).toString()))
         .toList();
   }
 
-  private static String toSqlType(Types.NestedField field) {
+  private static SqlType toSqlType(Types.NestedField field) {
     if (field.initialDefaultLiteral() != null) {
       throw StagewriteException.ofInvalidInput(
           "Iceberg field '%s' has a default value, which is not supported", field.name());
     }
     Type type = field.type();
     return switch (type.typeId()) {
-      case BOOLEAN, INTEGER, FLOAT, DOUBLE, DATE, TIME, UUID -> type.typeId().name();
-      case LONG -> "BIGINT";
-      case STRING -> "VARCHAR";
-      case BINARY, FIXED -> "BLOB";
+      case BOOLEAN, INTEGER, FLOAT, DOUBLE, DATE, TIME, UUID -> SqlType.parse(type.typeId().name());
+      case LONG -> SqlType.BIGINT;
+      case STRING -> SqlType.VARCHAR;
+      case BINARY, FIXED -> SqlType.BLOB;
       case DECIMAL ->
-          "DECIMAL("
-              + ((Types.DecimalType) type).precision()
-              + ","
-              + ((Types.DecimalType) type).scale()
-              + ")";
+          SqlType.ofDecimal(
+              ((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
       case TIMESTAMP ->
-          ((Types.TimestampType) type).shouldAdjustToUTC() ? SqlTypes.TIMESTAMPTZ : "TIMESTAMP";
-      case LIST -> toSqlType(type.asListType().fields().get(0)) + "[]";
+          ((Types.TimestampType) type).shouldAdjustToUTC()
+              ? SqlType.TIMESTAMPTZ
+              : SqlType.TIMESTAMP;
+      case LIST -> SqlType.ofList(toSqlType(type.asListType().fields().get(0)));
       case MAP ->
-          type.asMapType().fields().stream()
-              .map(IcebergTypes::toSqlType)
-              .collect(Collectors.joining(", ", "MAP(", ")"));
+          SqlType.ofMap(
+              toSqlType(type.asMapType().fields().get(0)),
+              toSqlType(type.asMapType().fields().get(1)));
       case STRUCT ->
-          SqlTypes.formatStruct(
+          SqlType.ofStruct(
               type.asStructType().fields().stream()
-                  .map(child -> new Column(child.name(), toSqlType(child)))
+                  .map(child -> new SqlType.Field(child.name(), toSqlType(child)))
                   .toList());
       default ->
           throw StagewriteException.ofInvalidInput(

@@ -11,9 +11,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -87,35 +85,24 @@ public final class InputFetcher {
       Set<String> columnNames,
       Function<InputFile, Optional<ParquetFooter>> footerReader,
       int windowFileCount) {
-    FileSelector selector = new FileSelector(input, columnNames);
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
+    FileSelector selector = new FileSelector(input, fetched.getConversions());
     try {
       for (int start = 0; start < input.files().size(); start += windowFileCount) {
         List<InputFile> files =
             input.files().subList(start, Math.min(start + windowFileCount, input.files().size()));
-        Map<List<SchemaElement>, List<FileSelection>> selectionsBySchema = new LinkedHashMap<>();
-        environment
-            .parallelism()
-            .limitTo(FOOTER_CONCURRENCY)
-            .map(
-                files,
-                file -> footerReader.apply(file).map(footer -> selector.selectParts(file, footer)))
-            .stream()
-            .flatMap(Optional::stream)
-            .filter(selection -> !selection.rowGroups().isEmpty())
-            .forEach(
-                selection ->
-                    selectionsBySchema
-                        .computeIfAbsent(selection.getSchema(), schema -> new ArrayList<>())
-                        .add(selection));
-        for (List<FileSelection> selections : selectionsBySchema.values()) {
-          ParquetAssembler assembler = new ParquetAssembler(selections);
-          fetched.addFile(
-              selector.formatConversions(selections.get(0)),
-              selections.get(0).getSchema(),
-              assembler.getRowGroups(),
-              writeFile(assembler));
+        List<Optional<ParquetFooter>> footers =
+            environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
+        List<FileSelection> selections = new ArrayList<>();
+        for (int index = 0; index < files.size(); index++) {
+          InputFile file = files.get(index);
+          footers
+              .get(index)
+              .map(footer -> selector.selectParts(file, footer))
+              .filter(selection -> !selection.rowGroupIndexes().isEmpty())
+              .ifPresent(selections::add);
         }
+        copySelections(selections, fetched);
       }
       return fetched;
     } catch (IOException e) {
@@ -127,6 +114,20 @@ public final class InputFetcher {
     } catch (RuntimeException e) {
       fetched.close();
       throw e;
+    }
+  }
+
+  /** Only adjacent files of one schema share a copy, which keeps the rows in input order. */
+  private void copySelections(List<FileSelection> selections, FetchedInput fetched)
+      throws IOException {
+    List<List<SchemaElement>> schemas = selections.stream().map(FileSelection::getSchema).toList();
+    int start = 0;
+    for (int end = 1; end <= selections.size(); end++) {
+      if (end == selections.size() || !schemas.get(end).equals(schemas.get(start))) {
+        ParquetAssembler assembler = new ParquetAssembler(selections.subList(start, end));
+        fetched.addFile(schemas.get(start), assembler.getRowGroups(), writeFile(assembler));
+        start = end;
+      }
     }
   }
 

@@ -48,6 +48,19 @@ public record InputFile(
     this(location, sizeBytes, etag, Map.of(), null, null, List.of(), null);
   }
 
+  /** Returns the same file with other partition values. */
+  public InputFile withPartitionValues(Map<String, @Nullable String> values) {
+    return new InputFile(
+        location,
+        sizeBytes,
+        etag,
+        values,
+        byteRange,
+        rowGroupRange,
+        rowGroupOffsets,
+        attachmentName);
+  }
+
   /** Selects the row groups that start in the given bytes. */
   public InputFile withByteRange(long offset, long length) {
     return new InputFile(

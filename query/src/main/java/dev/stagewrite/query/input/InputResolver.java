@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
-import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -16,11 +15,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
@@ -36,13 +33,6 @@ import org.apache.iceberg.TableMetadataParser;
 public final class InputResolver {
   private static final Pattern METADATA_PATTERN =
       Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
-
-  /** Paths that mark a table, whose directory also holds uncommitted and deleted files. */
-  private static final Pattern TABLE_MARKER_PATTERN =
-      Pattern.compile(
-          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
-
-  private static final Pattern HIDDEN_PATTERN = Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))");
 
   private static final int CONCURRENT_INPUT_COUNT = 4;
 
@@ -80,9 +70,10 @@ public final class InputResolver {
   /**
    * Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV.
    */
-  public InputSource openInput(String name, List<Location> locations) {
+  public InputSource openInput(String name, List<Location> givenLocations) {
+    List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     List<Optional<ObjectInfo>> objects =
-        environment.parallelism().map(locations, environment.store()::headObject);
+        environment.parallelism().map(givenLocations, this::findFile);
     List<ObjectInfo> files = new ArrayList<>();
     for (int index = 0; index < locations.size(); index++) {
       Location location = locations.get(index);
@@ -102,7 +93,7 @@ public final class InputResolver {
       }
       files.addAll(object.map(List::of).orElseGet(() -> listFiles(name, location)));
     }
-    checkDistinct(name, files);
+    InputListing.checkDistinct(name, files);
     files.forEach(file -> refuseTruncatedFile(name, file));
     files.removeIf(file -> file.sizeBytes() == 0);
     if (files.isEmpty()) {
@@ -117,17 +108,33 @@ public final class InputResolver {
         return source;
       }
     }
-    return new ParquetSource(environment, engine, name, locations, files);
+    return new ParquetSource(environment, name, locations, files, ReadOptions.DEFAULT);
   }
 
-  private static void checkDistinct(String name, List<ObjectInfo> files) {
-    Set<Location> seenLocations = new HashSet<>();
-    for (ObjectInfo file : files) {
-      if (!seenLocations.add(file.location())) {
-        throw StagewriteException.ofInvalidInput(
-            "Input '%s' includes %s twice, which would double its rows", name, file.location());
-      }
-    }
+  /** Returns empty for a prefix, which some tools mark with an empty object of its name. */
+  private Optional<ObjectInfo> findFile(Location location) {
+    return location.uri().endsWith("/")
+        ? Optional.empty()
+        : environment
+            .store()
+            .headObject(location)
+            .filter(object -> object.sizeBytes() > 0 || !isDirectoryMarker(location));
+  }
+
+  private boolean isDirectoryMarker(Location location) {
+    waitForListing(location);
+    return TableDirectories.findObject(environment.store(), location, path -> true).isPresent();
+  }
+
+  /** A listing before the staleness bound has passed could silently omit input. */
+  private void waitForListing(Location prefix) {
+    environment
+        .sleeper()
+        .sleep(
+            environment
+                .store()
+                .getListingStaleness(prefix)
+                .minusNanos(System.nanoTime() - startNanos));
   }
 
   private static boolean isMetadata(Location location) {
@@ -198,26 +205,7 @@ public final class InputResolver {
   }
 
   private List<ObjectInfo> listFiles(String name, Location prefix) {
-    ObjectStore store = environment.store();
-    // A listing before the staleness bound has passed could silently omit input.
-    environment
-        .sleeper()
-        .sleep(store.getListingStaleness(prefix).minusNanos(System.nanoTime() - startNanos));
-    List<ObjectInfo> files = new ArrayList<>();
-    for (ObjectInfo object : ParallelListing.listObjects(environment, prefix)) {
-      String path = prefix.relativize(object.location()).orElse("");
-      if (TABLE_MARKER_PATTERN.matcher(path).find()) {
-        throw StagewriteException.ofInvalidInput(
-            "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version",
-            name, prefix, path);
-      }
-      if (!HIDDEN_PATTERN.matcher(path).find()) {
-        files.add(object);
-      }
-    }
-    if (files.isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, prefix);
-    }
-    return files;
+    waitForListing(prefix);
+    return InputListing.listFiles(environment, name, prefix);
   }
 }

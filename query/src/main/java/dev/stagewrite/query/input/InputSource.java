@@ -4,6 +4,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** An input whose snapshot or file list is fixed and whose schema is known, before pruning. */
 public interface InputSource {
@@ -23,6 +24,14 @@ public interface InputSource {
    * Returns whether this input is a version of the table at {@code table}, or some of its files.
    */
   boolean isTable(Location table);
+
+  /**
+   * Refuses any of {@code columnNames} that cannot be read, and returns those of them, and their
+   * struct fields, that some files lack. A column that no query reads may have any type.
+   */
+  default List<PartialColumn> checkColumns(Set<String> columnNames) {
+    return List.of();
+  }
 
   /** Returns the input without the files in which no row can satisfy all of {@code filters}. */
   PinnedInput pinInput(List<InputFilter> filters);

@@ -1,21 +1,19 @@
 package dev.stagewrite.query.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.input.parquet.ParquetAssembler;
-import dev.stagewrite.query.input.parquet.ParquetField;
+import dev.stagewrite.query.input.parquet.FieldNode;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import dev.stagewrite.query.input.parquet.WriterMetadata;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -27,13 +25,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
-final class ParquetSource implements InputSource {
+public final class ParquetSource implements InputSource {
   /** Footer reads are small and wait for the store, so more of them run at once. */
   private static final int CONCURRENCY_FACTOR = 16;
 
@@ -47,25 +45,33 @@ final class ParquetSource implements InputSource {
 
   private final String name;
   private final List<DescribedFile> files;
-  private final Map<String, Column> columns = new LinkedHashMap<>();
-  private final Set<String> storedNames;
+  private final MergedSchema schema;
   private final List<Location> locations;
 
-  /** One distinct schema, with the index of each column by folded name. */
-  private record FileSchema(List<SchemaElement> elements, Map<String, Integer> fieldIndexes) {}
+  /** The columns that only directory names supply. */
+  private final List<String> directoryNames = new ArrayList<>();
+
+  /**
+   * One distinct schema.
+   *
+   * @param fields the stored columns, followed by a pandas range index
+   * @param fieldIndexes the index in {@code fields} by folded name
+   */
+  private record FileSchema(List<FieldNode> fields, Map<String, Integer> fieldIndexes) {}
 
   private record DescribedFile(
       InputFile file, FileSchema schema, FileBounds bounds, long rowCount) {}
 
-  ParquetSource(
+  /** Reads the footers of {@code objects}, which are the files at {@code locations}. */
+  public ParquetSource(
       Environment environment,
-      Engine engine,
       String name,
       List<Location> locations,
-      List<ObjectInfo> objects) {
+      List<ObjectInfo> objects,
+      ReadOptions options) {
     this.name = name;
     this.locations = locations;
-    ConcurrentMap<List<SchemaElement>, FileSchema> schemas = new ConcurrentHashMap<>();
+    ConcurrentMap<List<FieldNode>, FileSchema> schemas = new ConcurrentHashMap<>();
     int usualLimit = environment.parallelism().limit();
     files =
         environment
@@ -76,20 +82,23 @@ final class ParquetSource implements InputSource {
                     usualLimit + objects.size() / FILES_PER_EXTRA_READ))
             .map(objects, file -> describeFile(environment.store(), file, schemas));
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
-    Map<String, Location> origins = new HashMap<>();
+    List<MergedSchema.StoredColumn> storedColumns = new ArrayList<>();
     for (DescribedFile file : files) {
       if (mergedSchemas.add(file.schema())) {
-        synchronized (engine) {
-          mergeColumns(describeSchema(engine, file), file.file().location(), origins);
-        }
+        file.schema()
+            .fields()
+            .forEach(
+                field ->
+                    storedColumns.add(
+                        new MergedSchema.StoredColumn(field, file.file().location())));
       }
     }
-    storedNames = Set.copyOf(columns.keySet());
-    files.replaceAll(this::addPathValues);
+    schema = new MergedSchema(name, storedColumns, options.keepsNanoseconds());
+    addDirectoryColumns(options);
   }
 
   private DescribedFile describeFile(
-      ObjectStore store, ObjectInfo file, ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
+      ObjectStore store, ObjectInfo file, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
     try (FooterBudget.Reservation reservation = FooterBudget.SHARED.createReservation()) {
       ParquetFooter footer =
           ParquetFooter.read(
@@ -105,25 +114,20 @@ final class ParquetSource implements InputSource {
   }
 
   private static DescribedFile summarizeFooter(
-      ObjectInfo file,
-      ParquetFooter footer,
-      ConcurrentMap<List<SchemaElement>, FileSchema> schemas) {
+      ObjectInfo file, ParquetFooter footer, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
     FileMetaData metadata = footer.getMetadata();
-    FileSchema schema =
-        schemas.computeIfAbsent(
-            metadata.getSchema(),
-            elements -> {
-              Map<String, Integer> indexes = new HashMap<>();
-              for (ParquetField field : footer.getFields()) {
-                if (indexes.put(SqlTypes.foldName(field.getRoot().getName()), indexes.size())
-                    != null) {
-                  throw StagewriteException.ofInvalidInput(
-                      "%s has two columns named '%s', ignoring case",
-                      file.location(), field.getRoot().getName());
-                }
-              }
-              return new FileSchema(elements, indexes);
-            });
+    List<FieldNode> fields = new ArrayList<>();
+    footer.getFields().forEach(field -> fields.add(field.node()));
+    footer
+        .getWriterMetadata()
+        .findRangeIndex()
+        .filter(
+            index ->
+                !index.name().equals(WriterMetadata.UNNAMED_INDEX_NAME)
+                    && fields.stream()
+                        .noneMatch(field -> field.name().equalsIgnoreCase(index.name())))
+        .ifPresent(index -> fields.add(index.toNode()));
+    FileSchema schema = schemas.computeIfAbsent(fields, unused -> indexFields(file, fields));
     List<Long> offsets =
         metadata.getRow_groups().stream()
             .filter(rowGroup -> rowGroup.getNum_rows() > 0)
@@ -137,106 +141,126 @@ final class ParquetSource implements InputSource {
         metadata.getNum_rows());
   }
 
-  private static List<Column> describeSchema(Engine engine, DescribedFile file) {
-    if (file.schema().fieldIndexes().isEmpty()) {
-      return List.of();
-    }
-    Path path = engine.getDirectory().resolve("schema.parquet");
-    byte[] content;
-    try {
-      content = ParquetAssembler.createEmptyFile(file.schema().elements());
-    } catch (IOException e) {
-      // Thrift reads a union of an unknown kind, but cannot write it.
-      throw ParquetFooter.createCorruptException(
-          file.file().location(), new IOException("its schema has an unknown logical type", e));
-    }
-    try {
-      Files.write(path, content);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    try {
-      List<Column> columns =
-          engine.describeQuery(
-              "FROM read_parquet(" + Sql.quoteLiteral(path) + ", hive_partitioning = false)");
-      // A column that DuckDB renamed would match no field of any file, and be read as NULL.
-      if (!columns.stream()
-          .map(column -> SqlTypes.foldName(column.name()))
-          .collect(Collectors.toSet())
-          .equals(file.schema().fieldIndexes().keySet())) {
+  private static FileSchema indexFields(ObjectInfo file, List<FieldNode> fields) {
+    Map<String, Integer> indexes = new HashMap<>();
+    for (FieldNode field : fields) {
+      if (indexes.put(SqlTypes.foldName(field.name()), indexes.size()) != null) {
         throw StagewriteException.ofInvalidInput(
-            "its schema has the columns %s, but DuckDB reads %s",
-            file.schema().fieldIndexes().keySet(), columns.stream().map(Column::name).toList());
-      }
-      return columns;
-    } catch (StagewriteException e) {
-      throw ParquetFooter.createCorruptException(file.file().location(), e);
-    } finally {
-      ScratchDirectory.deleteRecursively(path);
-    }
-  }
-
-  private void mergeColumns(
-      List<Column> fileColumns, Location location, Map<String, Location> origins) {
-    for (Column column : fileColumns) {
-      String key = SqlTypes.foldName(column.name());
-      Column known = columns.getOrDefault(key, column);
-      String type =
-          SqlTypes.mergeTypes(known.type(), column.type())
-              .orElseThrow(
-                  () ->
-                      StagewriteException.ofInvalidInput(
-                          "Column '%s' of input '%s' has type %s in %s and type %s in %s, and no type holds both without loss",
-                          column.name(),
-                          name,
-                          known.type(),
-                          origins.get(key),
-                          column.type(),
-                          location));
-      Column merged = new Column(known.name(), type);
-      if (!merged.equals(columns.put(key, merged))) {
-        origins.put(key, location);
+            "%s has two columns named '%s', ignoring case", file.location(), field.name());
       }
     }
+    return new FileSchema(fields, indexes);
   }
 
-  /**
-   * Adds the values of Hive-style directories as text, for the columns that the file does not
-   * store.
-   */
-  private DescribedFile addPathValues(DescribedFile described) {
-    InputFile file = described.file();
-    Map<String, @Nullable String> values = new TreeMap<>();
-    HivePath.parseValues(file.location())
-        .forEach(
-            (key, value) -> {
-              String foldedKey = SqlTypes.foldName(key);
-              if (!described.schema().fieldIndexes().containsKey(foldedKey)) {
-                values.put(
-                    columns.computeIfAbsent(foldedKey, unused -> new Column(key, "VARCHAR")).name(),
-                    value);
-              }
-            });
-    return values.isEmpty()
-        ? described
-        : new DescribedFile(
-            new InputFile(
-                file.location(),
-                file.sizeBytes(),
-                file.etag(),
-                values,
-                null,
-                null,
-                file.rowGroupOffsets(),
-                null),
-            described.schema(),
-            described.bounds(),
-            described.rowCount());
+  /** A column that any file stores keeps its type, to which the directory's text is cast. */
+  private void addDirectoryColumns(ReadOptions options) {
+    Set<String> storedNames =
+        getColumns().stream()
+            .map(column -> SqlTypes.foldName(column.name()))
+            .collect(Collectors.toSet());
+    Predicate<String> isStored = column -> storedNames.contains(SqlTypes.foldName(column));
+    DirectoryColumns directories =
+        new DirectoryColumns(
+            files.stream().map(file -> file.file().location()).toList(),
+            isStored.or(options.isTextDirectory()));
+    Map<String, String> inputNames = new HashMap<>();
+    for (Column column : directories.getColumns()) {
+      inputNames.put(column.name(), schema.addColumn(column).name());
+      if (!isStored.test(column.name())) {
+        directoryNames.add(column.name());
+      }
+    }
+    files.replaceAll(
+        file -> {
+          Map<String, @Nullable String> values = new TreeMap<>();
+          directories
+              .getValues(file.file().location())
+              .forEach(
+                  (column, value) -> {
+                    if (!file.schema().fieldIndexes().containsKey(SqlTypes.foldName(column))) {
+                      values.put(requireNonNull(inputNames.get(column)), value);
+                    }
+                  });
+          return values.isEmpty()
+              ? file
+              : new DescribedFile(
+                  file.file().withPartitionValues(values),
+                  file.schema(),
+                  file.bounds(),
+                  file.rowCount());
+        });
   }
 
   @Override
   public List<Column> getColumns() {
-    return List.copyOf(columns.values());
+    return schema.getColumns();
+  }
+
+  @Override
+  public List<PartialColumn> checkColumns(Set<String> columnNames) {
+    IdentityHashMap<FileSchema, Integer> countsBySchema = new IdentityHashMap<>();
+    Map<String, Integer> countsByPath = new HashMap<>();
+    for (DescribedFile file : files) {
+      if (file.rowCount() > 0) {
+        countsBySchema.merge(file.schema(), 1, Integer::sum);
+        file.file()
+            .partitionValues()
+            .keySet()
+            .forEach(column -> countsByPath.merge(SqlTypes.foldName(column), 1, Integer::sum));
+      }
+    }
+    Set<String> foldedNames =
+        columnNames.stream().map(SqlTypes::foldName).collect(Collectors.toSet());
+    countsBySchema.forEach(
+        (fileSchema, count) ->
+            fileSchema
+                .fieldIndexes()
+                .forEach(
+                    (column, index) -> {
+                      if (foldedNames.contains(column)) {
+                        countPaths(
+                            column,
+                            fileSchema.fields().get(index).getType(SqlType.TIMESTAMP),
+                            count,
+                            countsByPath);
+                      }
+                    }));
+    int totalCount = countsBySchema.values().stream().mapToInt(count -> count).sum();
+    List<PartialColumn> partialColumns = new ArrayList<>();
+    for (Column column : getColumns()) {
+      if (columnNames.contains(column.name())) {
+        schema.checkReadable(column.name());
+        findPartialPaths(column.name(), SqlType.parse(column.type()), totalCount, countsByPath)
+            .forEach(
+                (path, count) ->
+                    partialColumns.add(new PartialColumn(name, path, count, totalCount)));
+      }
+    }
+    return partialColumns;
+  }
+
+  private static void countPaths(
+      String path, SqlType type, int count, Map<String, Integer> countsByPath) {
+    countsByPath.merge(SqlTypes.foldName(path), count, Integer::sum);
+    type.getChildren()
+        .forEach(child -> countPaths(path + "." + child.name(), child.type(), count, countsByPath));
+  }
+
+  /** Returns the file count of each field that fewer files have than its parent. */
+  private static Map<String, Integer> findPartialPaths(
+      String path, SqlType type, int parentCount, Map<String, Integer> countsByPath) {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    int count = countsByPath.getOrDefault(SqlTypes.foldName(path), 0);
+    if (count < parentCount) {
+      counts.put(path, count);
+    }
+    type.getChildren()
+        .forEach(
+            child ->
+                counts.putAll(
+                    findPartialPaths(
+                        path + "." + child.name(), child.type(), count, countsByPath)));
+    return counts;
   }
 
   @Override
@@ -246,13 +270,10 @@ final class ParquetSource implements InputSource {
 
   @Override
   public List<String> getPartitionColumns() {
-    return columns.values().stream()
-        .map(Column::name)
+    return directoryNames.stream()
         .filter(
             column ->
-                !storedNames.contains(SqlTypes.foldName(column))
-                    && files.stream()
-                        .allMatch(file -> file.file().partitionValues().containsKey(column)))
+                files.stream().allMatch(file -> file.file().partitionValues().containsKey(column)))
         .toList();
   }
 
@@ -272,18 +293,22 @@ final class ParquetSource implements InputSource {
                 file ->
                     file.rowCount() > 0
                         && rangeFilters.stream()
-                            .allMatch(
-                                filter -> filter.mayMatch(getRange(file, filter.column().name()))))
+                            .allMatch(filter -> filter.mayMatch(getRange(file, filter.column()))))
             .map(DescribedFile::file)
             .toList(),
         filters,
         null);
   }
 
-  private static ValueRange getRange(DescribedFile file, String column) {
-    Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column));
-    return index != null
-        ? file.bounds().getRange(index)
-        : ValueRange.ofText(file.file().partitionValues().get(column));
+  private ValueRange getRange(DescribedFile file, Column column) {
+    Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column.name()));
+    if (index != null) {
+      return file.bounds().getRange(index);
+    }
+    String text = file.file().partitionValues().get(column.name());
+    // A cast to the type that other files store may round the value.
+    return text == null || directoryNames.contains(column.name())
+        ? ValueRange.ofConstant(column.type(), text)
+        : ValueRange.UNKNOWN;
   }
 }

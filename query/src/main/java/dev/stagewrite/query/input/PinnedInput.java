@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,5 +54,23 @@ public record PinnedInput(
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
     return new PinnedInput(name, columns, otherFiles, filters, fieldMapping);
+  }
+
+  /** Returns the same input with only {@code otherColumns}. */
+  public PinnedInput withColumns(List<Column> otherColumns) {
+    return new PinnedInput(name, otherColumns, files, filters, fieldMapping);
+  }
+
+  /** Returns the same input with other filters. */
+  public PinnedInput withFilters(List<InputFilter> otherFilters) {
+    return new PinnedInput(name, columns, files, otherFilters, fieldMapping);
+  }
+
+  /** Returns the struct of all columns. */
+  public SqlType toRowType() {
+    return SqlType.ofStruct(
+        columns.stream()
+            .map(column -> new SqlType.Field(column.name(), SqlType.parse(column.type())))
+            .toList());
   }
 }

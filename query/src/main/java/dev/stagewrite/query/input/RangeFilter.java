@@ -69,7 +69,7 @@ public record RangeFilter(Column column, Operator operator, List<Object> values)
     return column.type().equals("FLOAT") || column.type().equals("DOUBLE");
   }
 
-  private static @Nullable Object parseValue(String type, String text) {
+  static @Nullable Object parseValue(String type, String text) {
     if (INTEGER_TYPES.contains(type) || type.matches("DECIMAL\\([0-9, ]+\\)")) {
       return NUMBER_PATTERN.matcher(text).matches() ? new BigDecimal(text) : null;
     }
@@ -82,7 +82,7 @@ public record RangeFilter(Column column, Operator operator, List<Object> values)
             BigDecimal.valueOf(LocalDate.parse(text).toEpochDay() * ValueRange.SECONDS_PER_DAY);
         case "TIMESTAMP" ->
             toSeconds(LocalDateTime.parse(text.replace(' ', 'T')).toInstant(ZoneOffset.UTC));
-        case SqlTypes.TIMESTAMPTZ ->
+        case "TIMESTAMP WITH TIME ZONE" ->
             toSeconds(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
         default -> null;
       };

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * otherwise. A closed memory file is kept for a few seconds and overwritten by the next fetch,
  * which saves allocating and zeroing its pages (journal/input-fetch.md).
  */
-final class ScratchFile implements AutoCloseable {
+public final class ScratchFile implements AutoCloseable {
   private static final long MEMORY_BUDGET_BYTES = EngineSettings.getMachineMemoryBytes() / 8;
   private static final long SMALL_FILE_BYTES = 1 << 20;
 
@@ -73,7 +73,7 @@ final class ScratchFile implements AutoCloseable {
    * Returns a memory file that may hold {@code sizeBytes} and may have old content, if there is
    * room.
    */
-  static Optional<ScratchFile> allocateInMemory(long sizeBytes) throws IOException {
+  public static Optional<ScratchFile> allocateInMemory(long sizeBytes) throws IOException {
     if (MEMORY_ROOT.isEmpty()) {
       return Optional.empty();
     }
@@ -105,7 +105,7 @@ final class ScratchFile implements AutoCloseable {
   }
 
   /** Returns an empty file below {@code root}, or fails if {@code sizeBytes} do not fit there. */
-  static ScratchFile allocateOnDisk(Path root, long sizeBytes) throws IOException {
+  public static ScratchFile allocateOnDisk(Path root, long sizeBytes) throws IOException {
     ScratchFile file = new ScratchFile(root, false);
     long freeBytes = file.path.toFile().getUsableSpace();
     if (sizeBytes > freeBytes) {
@@ -115,7 +115,7 @@ final class ScratchFile implements AutoCloseable {
     return file;
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 
@@ -124,7 +124,7 @@ final class ScratchFile implements AutoCloseable {
     return mapping.asReadOnlyBuffer();
   }
 
-  FileChannel openChannel() throws IOException {
+  public FileChannel openChannel() throws IOException {
     return FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
@@ -133,7 +133,7 @@ final class ScratchFile implements AutoCloseable {
    * writes to one file spin on its inode lock. New pages go through {@code channel}, which reports
    * a full file system as an error where a mapping would fault.
    */
-  RangeSink createSink(FileChannel channel) throws IOException {
+  public RangeSink createSink(FileChannel channel) throws IOException {
     if (mapping.capacity() == 0 && channel.size() > SMALL_FILE_BYTES) {
       mapping =
           channel.map(
@@ -151,7 +151,7 @@ final class ScratchFile implements AutoCloseable {
   }
 
   /** Deletes the file, instead of keeping it for reuse. */
-  void deleteFile() {
+  public void deleteFile() {
     synchronized (IDLE_FILES) {
       memoryBytes -= sizeBytes;
     }

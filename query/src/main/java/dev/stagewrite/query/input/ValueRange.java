@@ -1,18 +1,15 @@
 package dev.stagewrite.query.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.stagewrite.query.input.parquet.LeafType;
+import dev.stagewrite.query.input.parquet.LegacyCalendar;
 import dev.stagewrite.query.input.parquet.ParquetField;
+import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Set;
-import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
@@ -26,32 +23,24 @@ public record ValueRange(
   static final ValueRange UNKNOWN = new ValueRange(null, null, true, true);
   static final ValueRange ALL_NULL = new ValueRange(null, null, true, false);
   static final long SECONDS_PER_DAY = 86_400;
-  private static final Set<ConvertedType> SIGNED_TYPES =
-      Set.of(ConvertedType.INT_8, ConvertedType.INT_16, ConvertedType.INT_32, ConvertedType.INT_64);
 
-  /** Returns the range of a column that has one value. */
-  static ValueRange ofText(@Nullable String value) {
-    return value == null
-        ? ALL_NULL
-        : new ValueRange(value.getBytes(UTF_8), value.getBytes(UTF_8), false, true);
+  /** Returns the range of a column whose only value is the cast of {@code text} to its type. */
+  static ValueRange ofConstant(String type, @Nullable String text) {
+    Object value = text == null ? null : RangeFilter.parseValue(type, text);
+    return text == null ? ALL_NULL : new ValueRange(value, value, false, true);
   }
 
-  /**
-   * Reads a row group's statistics. The deprecated min and max, whose order is undefined, are
-   * ignored.
-   */
+  /** Reads a row group's statistics. */
   public static ValueRange of(ParquetField field, RowGroup rowGroup) {
-    SchemaElement element = field.getRoot();
+    LeafType leaf = field.node().leaf();
     Statistics statistics =
         rowGroup.getColumns().get(field.firstLeafIndex()).getMeta_data().getStatistics();
-    if (statistics == null
-        || field.elements().size() > 1
-        || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+    if (statistics == null || leaf == null) {
       return UNKNOWN;
     }
     return new ValueRange(
-        decodeBound(element, statistics.getMin_value()),
-        decodeBound(element, statistics.getMax_value()),
+        decodeBound(leaf, statistics.getMin_value()),
+        decodeBound(leaf, statistics.getMax_value()),
         !statistics.isSetNull_count() || statistics.getNull_count() != 0,
         !statistics.isSetNull_count() || statistics.getNull_count() != rowGroup.getNum_rows());
   }
@@ -80,19 +69,17 @@ public record ValueRange(
         : Arrays.compareUnsigned((byte[]) left, (byte[]) right);
   }
 
-  private static @Nullable Object decodeBound(SchemaElement element, byte @Nullable [] bytes) {
-    if (bytes == null || !element.isSetType()) {
+  private static @Nullable Object decodeBound(LeafType leaf, byte @Nullable [] bytes) {
+    if (bytes == null) {
       return null;
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    return switch (element.getType()) {
-      case INT32 -> bytes.length == Integer.BYTES ? decodeInteger(element, buffer.getInt()) : null;
-      case INT64 -> bytes.length == Long.BYTES ? decodeInteger(element, buffer.getLong()) : null;
+    return switch (leaf.annotations().getType()) {
+      case INT32 -> bytes.length == Integer.BYTES ? decodeInteger(leaf, buffer.getInt()) : null;
+      case INT64 -> bytes.length == Long.BYTES ? decodeInteger(leaf, buffer.getLong()) : null;
       case FLOAT -> bytes.length == Float.BYTES ? toFiniteNumber(buffer.getFloat()) : null;
       case DOUBLE -> bytes.length == Double.BYTES ? toFiniteNumber(buffer.getDouble()) : null;
-      case BYTE_ARRAY -> element.getConverted_type() == ConvertedType.UTF8 ? bytes : null;
-      // Other decimals in byte arrays are left out, because some writers ordered them as unsigned
-      // bytes.
+      case BYTE_ARRAY -> leaf.getKind() == SqlType.Kind.VARCHAR ? bytes : null;
       default -> null;
     };
   }
@@ -101,24 +88,22 @@ public record ValueRange(
     return Double.isFinite(value) ? BigDecimal.valueOf(value) : null;
   }
 
-  private static @Nullable BigDecimal decodeInteger(SchemaElement element, long value) {
-    LogicalType logicalType = element.getLogicalType();
-    ConvertedType convertedType = element.getConverted_type();
-    if (logicalType != null && logicalType.isSetTIMESTAMP()) {
-      org.apache.parquet.format.TimeUnit unit = logicalType.getTIMESTAMP().getUnit();
-      // DuckDB truncates nanoseconds with a time zone, so that a value may lie below its bound.
-      return unit.isSetMILLIS()
-          ? BigDecimal.valueOf(value, 3)
-          : unit.isSetMICROS() ? BigDecimal.valueOf(value, 6) : null;
-    }
-    if (convertedType == ConvertedType.DECIMAL) {
-      return BigDecimal.valueOf(value, element.getScale());
-    }
-    if (convertedType == ConvertedType.DATE) {
-      return BigDecimal.valueOf(value * SECONDS_PER_DAY);
-    }
-    return (convertedType == null ? logicalType == null : SIGNED_TYPES.contains(convertedType))
-        ? BigDecimal.valueOf(value)
-        : null;
+  private static @Nullable BigDecimal decodeInteger(LeafType leaf, long value) {
+    BigDecimal number =
+        switch (leaf.getKind()) {
+          case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL ->
+              BigDecimal.valueOf(value, leaf.annotations().getScale());
+          case DATE -> BigDecimal.valueOf(value * SECONDS_PER_DAY);
+          // Nanoseconds are truncated as the values are.
+          default ->
+              leaf.isTimestamp()
+                  ? BigDecimal.valueOf(value, leaf.timeScale()).setScale(6, RoundingMode.FLOOR)
+                  : null;
+        };
+    return number != null
+            && leaf.legacyTimeZone() != null
+            && number.longValue() <= LegacyCalendar.END_EPOCH_SECOND
+        ? null
+        : number;
   }
 }

@@ -1,112 +1,164 @@
 package dev.stagewrite.query.output;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
-import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
-import java.io.IOException;
-import java.nio.file.Files;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputListing;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.ParquetSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.ReadOptions;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.type.SqlType;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 
 /**
- * Stages Parquet files that another program wrote. Their rows are encoded again, so the staged
- * files have the table's field ids, types, partitioning and statistics, whatever the originals
- * declare.
+ * Stages Parquet files that another program wrote. They are read as the input of a query is, and
+ * their rows are encoded again, so the staged files have the table's field ids, types, partitioning
+ * and statistics, whatever the originals declare.
  */
 public final class ParquetImporter {
+  private static final String INPUT_NAME = "FILE";
+  private static final Environment LOCAL_FILES = Environment.of(new LocalObjectStore());
 
   private ParquetImporter() {}
 
   /** Returns the Iceberg columns of a local Parquet file, with provisional ids. */
   public static Schema readSchema(Engine engine, Path file) {
-    return scanFile(engine, file, sql -> OutputTypes.toSchema(engine, sql));
+    return scanFile(
+        file,
+        pinFile(file, ReadOptions.DEFAULT).withFiles(List.of()),
+        sql -> OutputTypes.toSchema(engine, sql));
   }
 
   /** Returns the number of rows in local Parquet files. */
-  public static long countRows(Engine engine, List<Path> files) {
-    Function<String, Long> counter =
-        sql -> engine.query("SELECT count(*) FROM (" + sql + ")", row -> row.getLong(1)).get(0);
-    return files.stream().mapToLong(file -> scanFile(engine, file, counter)).sum();
+  public static long countRows(List<Path> files) {
+    return describeFiles(files).stream()
+        .map(
+            file ->
+                ParquetFooter.read(
+                    LOCAL_FILES.store(), file.location(), file.etag(), file.sizeBytes()))
+        .mapToLong(footer -> footer.getMetadata().getNum_rows())
+        .sum();
   }
 
   /**
    * Writes the rows of local Parquet files to {@code attempt}. Columns are matched by name; a file
-   * that does not fit the schema of {@code spec} is refused.
+   * that does not fit the schema of {@code spec}, or that is named twice, is refused.
    */
   public static void stageFiles(
       Engine engine, List<Path> files, PartitionSpec spec, Attempt attempt) {
+    describeFiles(files);
+    ReadOptions options = new ReadOptions(false, name -> isString(spec.schema(), name));
     for (Path file : files) {
+      PinnedInput input = pinFile(file, options);
       scanFile(
-          engine,
           file,
+          input,
           sql -> {
-            checkColumnsPresent(spec.schema(), OutputTypes.toSchema(engine, sql));
-            ResultWriter.writeResult(engine, sql, spec, attempt);
+            checkFieldsPresent("", spec.schema().columns(), input.toRowType());
+            ResultWriter.writeResult(
+                engine, convertDirectoryValues(sql, input, spec.schema()), spec, attempt);
             return file;
           });
     }
   }
 
+  private static List<ObjectInfo> describeFiles(List<Path> files) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    for (Path file : files) {
+      objects.add(
+          LOCAL_FILES
+              .store()
+              .headObject(Location.of(file))
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "%s does not exist or is not a regular file", file)));
+    }
+    InputListing.checkDistinct(INPUT_NAME, objects);
+    return objects;
+  }
+
+  private static PinnedInput pinFile(Path file, ReadOptions options) {
+    InputSource source =
+        new ParquetSource(
+            LOCAL_FILES, INPUT_NAME, List.of(), describeFiles(List.of(file)), options);
+    PinnedInput input = source.pinInput(List.of());
+    source.checkColumns(input.listColumnNames());
+    return input;
+  }
+
+  private static boolean isString(Schema schema, String columnName) {
+    Types.NestedField field = schema.asStruct().caseInsensitiveField(columnName);
+    return field != null && field.type() instanceof Types.StringType;
+  }
+
+  /** One path alone does not show that {@code month=01} or {@code month=NULL} is not text. */
+  private static String convertDirectoryValues(String sql, PinnedInput input, Schema schema) {
+    StringJoiner replacements = new StringJoiner(", ", " REPLACE (", ")").setEmptyValue("");
+    for (InputFile file : input.files()) {
+      file.partitionValues()
+          .forEach(
+              (name, text) -> {
+                String value = text == null || text.isEmpty() ? "NULL" : text;
+                if (!isString(schema, name) && value.matches("(?i)null|[0-9]+")) {
+                  replacements.add(value + " AS " + Sql.quoteIdentifier(name));
+                }
+              });
+    }
+    return "SELECT *" + replacements + " FROM (" + sql + ")";
+  }
+
   /** The writer would fill a missing column or struct field with NULL. */
-  private static void checkColumnsPresent(Schema expected, Schema actual) {
-    for (String name : TypeUtil.indexNameById(expected.asStruct()).values()) {
-      if (actual.caseInsensitiveFindField(name) == null) {
-        throw StagewriteException.ofInvalidInput("Column '%s' of the job is missing", name);
+  private static void checkFieldsPresent(
+      String prefix, List<Types.NestedField> expectedFields, SqlType actual) {
+    for (Types.NestedField field : expectedFields) {
+      String name = prefix + field.name();
+      SqlType type =
+          actual.getChildren().stream()
+              .filter(child -> child.name().equalsIgnoreCase(field.name()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput("Column '%s' of the job is missing", name))
+              .type();
+      if (field.type().isNestedType() && !type.getChildren().isEmpty()) {
+        checkFieldsPresent(name + ".", field.type().asNestedType().fields(), type);
       }
     }
   }
 
-  /**
-   * Applies {@code action} to a query of the file's rows. The engine reads only its own directory,
-   * so the file is copied there.
-   */
-  private static <T> T scanFile(Engine engine, Path file, Function<String, T> action) {
-    if (!Files.isRegularFile(file)) {
-      throw StagewriteException.ofInvalidInput("%s does not exist or is not a regular file", file);
-    }
-    Path copy = engine.getDirectory().resolve("import-" + UUID.randomUUID() + ".parquet");
-    try {
-      Files.copy(file, copy);
-      checkPrecisions(engine, copy);
-      return action.apply(
-          "SELECT * FROM read_parquet(" + Sql.quoteLiteral(copy) + ", hive_partitioning = false)");
-    } catch (IOException e) {
-      throw new StagewriteException(ErrorCode.FAILURE, "Cannot copy " + file + ": " + e, e);
-    } catch (StagewriteException e) {
-      throw new StagewriteException(
-          e.getCode(),
-          "Cannot import "
-              + file
-              + ": "
-              + StagewriteException.describeFailure(e).replace(copy.toString(), file.toString()),
-          e);
-    } finally {
-      ScratchDirectory.deleteRecursively(copy);
-    }
-  }
-
-  /** DuckDB would read a wider decimal as DOUBLE, and lose digits. */
-  private static void checkPrecisions(Engine engine, Path file) {
-    List<String> columns =
-        engine.query(
-            "SELECT name FROM parquet_schema("
-                + Sql.quoteLiteral(file)
-                + ") WHERE \"precision\" > "
-                + Column.MAXIMUM_DECIMAL_PRECISION,
-            row -> row.getString(1));
-    if (!columns.isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "Column '%s' is a decimal of more than %d digits, which Iceberg cannot store",
-          columns.get(0), Column.MAXIMUM_DECIMAL_PRECISION);
+  /** Applies {@code action} to a query of the rows of {@code input}, which is {@code file}. */
+  private static <T> T scanFile(Path file, PinnedInput input, Function<String, T> action) {
+    try (FetchedInput fetched =
+        new InputFetcher(LOCAL_FILES, ScratchDirectory.getDefaultRoot())
+            .fetchInput(input, input.listColumnNames())) {
+      try {
+        return action.apply(fetched.getSelectSql());
+      } catch (StagewriteException e) {
+        StagewriteException cause = fetched.explainFailure(e);
+        throw new StagewriteException(
+            cause.getCode(),
+            "Cannot import " + file + ": " + StagewriteException.describeFailure(cause),
+            e);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.stagewrite.query.input.FieldMapping;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.ValueRange;
+import dev.stagewrite.query.input.parquet.FieldNode;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.math.BigDecimal;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 
 /** Reads the bounds of an integer column in each row group of an input. */
 final class KeyStatistics {
@@ -58,9 +58,7 @@ final class KeyStatistics {
     ParquetFooter footer =
         ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
     List<ParquetField> fields =
-        footer.getFields().stream()
-            .filter(field -> hasName(input, field.getRoot(), column))
-            .toList();
+        footer.getFields().stream().filter(field -> hasName(input, field.node(), column)).toList();
     if (fields.size() != 1) {
       return Optional.empty();
     }
@@ -99,11 +97,11 @@ final class KeyStatistics {
     return Optional.of(rowGroups);
   }
 
-  private static boolean hasName(PinnedInput input, SchemaElement element, String column) {
+  private static boolean hasName(PinnedInput input, FieldNode field, String column) {
     FieldMapping mapping = input.fieldMapping();
     return mapping == null
-        ? column.equals(element.getName())
-        : element.isSetField_id() && column.equals(mapping.namesById().get(element.getField_id()));
+        ? column.equals(field.name())
+        : field.id() != null && column.equals(mapping.namesById().get(field.id()));
   }
 
   /**

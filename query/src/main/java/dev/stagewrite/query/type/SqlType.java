@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +167,35 @@ public final class SqlType {
   /** Returns the type of the child at {@code index} of {@link #getChildren}. */
   public SqlType getChildType(int index) {
     return children.get(index).type();
+  }
+
+  /** Returns the type of the child that has {@code name}, ignoring case. */
+  public Optional<SqlType> findChildType(String name) {
+    return children.stream()
+        .filter(
+            child ->
+                child.name().equalsIgnoreCase(name)
+                    && SqlTypes.foldName(child.name()).equals(SqlTypes.foldName(name)))
+        .map(Field::type)
+        .findFirst();
+  }
+
+  /** Returns this type with {@code mapType} applied to the type of each child. */
+  public SqlType mapChildren(UnaryOperator<SqlType> mapType) {
+    return withChildren(
+        children.stream()
+            .map(child -> new Field(child.name(), mapType.apply(child.type())))
+            .toList());
+  }
+
+  SqlType withChildren(List<Field> fields) {
+    return switch (kind) {
+      case LIST -> ofList(fields.get(0).type());
+      case ARRAY -> ofArray(fields.get(0).type(), getArrayLength());
+      case MAP -> ofMap(fields.get(0).type(), fields.get(1).type());
+      case STRUCT, UNION -> ofFields(kind, fields);
+      default -> this;
+    };
   }
 
   /** Returns the number of digits of a decimal. */

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
@@ -12,12 +13,29 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.Sql;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 
 /**
  * Writes input files with DuckDB, and reads inputs as a job would: through JSON, batch by batch.
@@ -60,6 +78,51 @@ final class InputFixture implements AutoCloseable {
     return writeFile(name, Files.readAllBytes(source));
   }
 
+  /** Writes a file with parquet-java, with one row for each of {@code rowWriters}. */
+  Path writeGroups(String name, String fields, List<Consumer<Group>> rowWriters)
+      throws IOException {
+    MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
+    Path path = writeFile(name, new byte[0]);
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(path))
+            .withConf(new Configuration(false))
+            .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
+            .withType(schema)
+            .build()) {
+      for (Consumer<Group> rowWriter : rowWriters) {
+        Group row = new SimpleGroup(schema);
+        rowWriter.accept(row);
+        writer.write(row);
+      }
+    }
+    return path;
+  }
+
+  void editFooter(Path path, Consumer<FileMetaData> editor) throws IOException {
+    byte[] content = Files.readAllBytes(path);
+    int footerOffset =
+        content.length
+            - 8
+            - ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(content.length - 8);
+    FileMetaData metadata =
+        Util.readFileMetaData(new ByteArrayInputStream(content, footerOffset, content.length));
+    editor.accept(metadata);
+    writeWithFooter(path, Arrays.copyOf(content, footerOffset), metadata);
+  }
+
+  static void writeWithFooter(Path path, byte[] body, FileMetaData metadata) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(body);
+    Util.writeFileMetaData(metadata, output);
+    output.write(
+        ByteBuffer.allocate(8)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(output.size() - body.length)
+            .put("PAR1".getBytes(UTF_8))
+            .array());
+    Files.write(path, output.toByteArray());
+  }
+
   Path writeFile(String name, byte[] content) throws IOException {
     Files.createDirectories(root.resolve(name).getParent());
     return Files.write(root.resolve(name), content);
@@ -89,7 +152,15 @@ final class InputFixture implements AutoCloseable {
   }
 
   List<String> readRows(String name) {
-    return readRows(openInput(name).pinInput(List.of()));
+    return queryInput(name, "FROM t");
+  }
+
+  /** Runs {@code sql} over all columns of the input at {@code name}. */
+  List<String> queryInput(String name, String sql) {
+    InputSource source = openInput(name);
+    PinnedInput input = source.pinInput(List.of());
+    source.checkColumns(input.listColumnNames());
+    return readRows(input, input.listColumnNames(), sql);
   }
 
   List<String> queryRows(String sql) {

@@ -26,9 +26,11 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
@@ -120,7 +122,11 @@ class ParquetInputTest extends InputTestBase {
     fixture.writeParquet("in/1.parquet", "SELECT 1::BIGINT AS id");
     for (String value : List.of("'1'", "1::DOUBLE", "[1]", "0.5::DECIMAL(38,30)")) {
       fixture.writeParquet("in/2.parquet", "SELECT " + value + " AS id");
-      assertInvalid(() -> fixture.openInput("in"), "'id'", "BIGINT", "1.parquet", "2.parquet");
+      assertInvalid(() -> fixture.readRows("in"), "'id'", "BIGINT", "1.parquet", "2.parquet");
+      InputSource source = fixture.openInput("in");
+      assertThat(source.checkColumns(Set.of())).isEmpty();
+      assertThat(fixture.readRows(source.pinInput(List.of()), Set.of(), "SELECT count(*) FROM t"))
+          .containsExactly("2");
     }
   }
 
@@ -283,7 +289,7 @@ class ParquetInputTest extends InputTestBase {
         .get(0)
         .getMeta_data()
         .setStatistics(new Statistics().setMin_value(bound).setMax_value(bound).setNull_count(0));
-    writeWithFooter(path, Files.readAllBytes(path), metadata);
+    InputFixture.writeWithFooter(path, Files.readAllBytes(path), metadata);
     InputSource source = fixture.openInput("in.parquet");
     assertThat(
             fixture.readRows(
@@ -312,10 +318,10 @@ class ParquetInputTest extends InputTestBase {
     output.write(page);
     column.setTotal_compressed_size(output.size() - 4);
     byte[] content = output.toByteArray();
-    writeWithFooter(path, content, metadata);
+    InputFixture.writeWithFooter(path, content, metadata);
     assertThat(fixture.readRows("in.parquet")).hasSize(100).endsWith("1099");
     content[content.length - 8] ^= 1;
-    writeWithFooter(path, content, metadata);
+    InputFixture.writeWithFooter(path, content, metadata);
     assertInvalid(() -> fixture.readRows("in.parquet"), "in.parquet", "checksum");
   }
 
@@ -323,20 +329,6 @@ class ParquetInputTest extends InputTestBase {
     return ParquetFooter.read(
             fixture.environment.store(), Location.of(path), null, Files.size(path))
         .getMetadata();
-  }
-
-  private static void writeWithFooter(Path path, byte[] body, FileMetaData metadata)
-      throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(body);
-    Util.writeFileMetaData(metadata, output);
-    output.write(
-        ByteBuffer.allocate(8)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(output.size() - body.length)
-            .put("PAR1".getBytes(UTF_8))
-            .array());
-    Files.write(path, output.toByteArray());
   }
 
   @Test
@@ -356,30 +348,15 @@ class ParquetInputTest extends InputTestBase {
                 fixture.openInput("in").pinInput(List.of()),
                 Set.of("t"),
                 "SELECT epoch_ns(t) FROM t"))
-        .containsExactly("1000000000", "1");
+        .containsExactly("1000000000", "0");
   }
 
   /** Writes a file whose schema DuckDB's writer cannot produce. */
   private void writeWithSchema(String sql, Consumer<SchemaElement> firstColumnEditor)
       throws IOException {
-    byte[] content = Files.readAllBytes(fixture.writeParquet("in/edited.parquet", sql));
-    int footerOffset =
-        content.length
-            - 8
-            - ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(content.length - 8);
-    FileMetaData metadata =
-        Util.readFileMetaData(new ByteArrayInputStream(content, footerOffset, content.length));
-    firstColumnEditor.accept(metadata.getSchema().get(1));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(content, 0, footerOffset);
-    Util.writeFileMetaData(metadata, output);
-    output.write(
-        ByteBuffer.allocate(8)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(output.size() - footerOffset)
-            .put(content, 0, 4)
-            .array());
-    fixture.writeFile("in/edited.parquet", output.toByteArray());
+    fixture.editFooter(
+        fixture.writeParquet("in/edited.parquet", sql),
+        footer -> firstColumnEditor.accept(footer.getSchema().get(1)));
   }
 
   @Test
@@ -401,5 +378,79 @@ class ParquetInputTest extends InputTestBase {
             fixture.readRows(
                 fixture.openInput("in").pinInput(List.of()), Set.of("b"), "SELECT b FROM t"))
         .containsExactly("2");
+  }
+
+  @Test
+  void refusesUnknownLogicalTypeOnlyIfItsColumnIsRead() throws IOException {
+    Path path = fixture.writeParquet("in.parquet", "SELECT uuid() AS future, 2 AS b");
+    // In the footer, the logical type's union has the field id 14 (UUID); 9 is unassigned.
+    String content = HexFormat.of().formatHex(Files.readAllBytes(path));
+    Files.write(path, HexFormat.of().parseHex(content.replace("6cec0000", "6c9c0000")));
+    assertInvalid(() -> fixture.readRows("in.parquet"), "'future'", "unknown");
+    assertThat(
+            fixture.readRows(
+                fixture.openInput("in.parquet").pinInput(List.of()),
+                Set.of("b"),
+                "SELECT b FROM t"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void reportsColumnsAndFieldsThatSomeFilesLack() throws IOException {
+    fixture.writeParquet("in/1.parquet", "SELECT 1 AS id, 1 AS charge, {a: 1} AS s");
+    fixture.writeParquet("in/2.parquet", "SELECT 1 AS ID, 1 AS amount, {a: 1, b: 2} AS s");
+    fixture.writeParquet("in/id=3/3.parquet", "SELECT 1 AS amount, {a: 1} AS s");
+    assertThat(fixture.openInput("in").checkColumns(Set.of("id", "amount", "s")))
+        .containsExactly(
+            new PartialColumn("t", "s.b", 1, 3), new PartialColumn("t", "amount", 2, 3));
+  }
+
+  /** Writes one uncompressed page of {@code sql}, after {@code editor} changed its metadata. */
+  private void writeEditedPage(String sql, BiConsumer<PageHeader, ColumnMetaData> editor)
+      throws IOException {
+    Path path =
+        fixture.writeParquet(
+            "in.parquet", sql, "COMPRESSION uncompressed", "DICTIONARY_SIZE_LIMIT 0");
+    FileMetaData metadata = readMetadata(path);
+    ColumnMetaData column = metadata.getRow_groups().get(0).getColumns().get(0).getMeta_data();
+    InputStream input = new ByteArrayInputStream(Files.readAllBytes(path));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(input.readNBytes(4));
+    PageHeader header = Util.readPageHeader(input);
+    byte[] page = input.readNBytes(header.getCompressed_page_size());
+    editor.accept(header, column);
+    Util.writePageHeader(header, output);
+    output.write(page);
+    column.setTotal_compressed_size(output.size() - 4);
+    InputFixture.writeWithFooter(path, output.toByteArray(), metadata);
+  }
+
+  @Test
+  void ignoresDeprecatedBoundsOfChunksAndPages() throws IOException {
+    // The lengths cover the header size at which a Thrift length prefix grows.
+    for (int length = 115; length < 130; length++) {
+      String maximum = "Z".repeat(length);
+      Statistics signedBounds =
+          new Statistics().setMin("Łódź".getBytes(UTF_8)).setMax(maximum.getBytes(UTF_8));
+      writeEditedPage(
+          "SELECT unnest(['Łódź', 'Bern', '" + maximum + "']) AS city",
+          (header, column) -> {
+            header.getData_page_header().setStatistics(signedBounds);
+            column.setStatistics(signedBounds);
+          });
+      assertThat(fixture.queryInput("in.parquet", "FROM t WHERE city = 'Bern'"))
+          .containsExactly("Bern");
+    }
+  }
+
+  @Test
+  void refusesPagesThatWouldBeDecodedFromBytesBeyondTheirChunk() throws IOException {
+    writeEditedPage(
+        "FROM range(100)",
+        (header, column) -> header.setCompressed_page_size(header.getCompressed_page_size() + 8));
+    assertInvalid(() -> fixture.readRows("in.parquet"), "in.parquet", "past its chunk");
+    writeEditedPage(
+        "FROM range(100)", (header, column) -> header.getData_page_header().setNum_values(50));
+    assertInvalid(() -> fixture.readRows("in.parquet"), "in.parquet", "50 values");
   }
 }

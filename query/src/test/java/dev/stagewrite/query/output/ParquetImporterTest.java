@@ -1,5 +1,6 @@
 package dev.stagewrite.query.output;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,6 +45,7 @@ class ParquetImporterTest {
     Path path = fixture.engine.getDirectory().resolve("source.parquet");
     fixture.engine.execute(
         "COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (FORMAT parquet" + options + ")");
+    Files.createDirectories(directory.resolve(name).getParent());
     return Files.move(path, directory.resolve(name));
   }
 
@@ -120,7 +122,7 @@ class ParquetImporterTest {
             writeFile("extra.parquet", "SELECT 1 AS id, 2 AS extra", ""),
             "Column 'extra'",
             Files.writeString(directory.resolve("rows.csv"), "id\n1\n2\n3\n4\n5\n6\n"),
-            "magic bytes",
+            "PAR1",
             directory.resolve("absent.parquet"),
             "does not exist")
         .forEach(
@@ -129,5 +131,34 @@ class ParquetImporterTest {
                     .hasMessageContaining(file.toString())
                     .hasMessageContaining(expected)
                     .hasMessageNotContaining("import-"));
+  }
+
+  @Test
+  void readsDirectoryColumnsInTheTypesOfTheJob() throws IOException {
+    Path first = writeFile("depot=007/month=12/0.parquet", "SELECT 1 AS id", "");
+    Path second = writeFile("depot=12/month=01/0.parquet", "SELECT 2 AS id", "");
+    Schema schema = ParquetImporter.readSchema(fixture.engine, first);
+    assertThat(schema.asStruct())
+        .hasToString(
+            "struct<1: id: optional int, 2: depot: optional string, 3: month: optional long>");
+    fixture.assertSameRows(
+        stageFiles(PartitionSpec.builderFor(schema).build(), first, second).stream()
+            .map(
+                file ->
+                    new EncodedFile(
+                        Payload.of(environment.store().readObject(file.location())),
+                        file.metrics()))
+            .toList(),
+        "FROM (VALUES (1, '007', 12), (2, '12', 1)) v(id, depot, month)");
+  }
+
+  @Test
+  void refusesRepeatedFileAndRepeatedColumnName() throws IOException {
+    PartitionSpec spec = fixture.startSpec("SELECT 1 AS rate, 2 AS rate_1").build();
+    Path file = writeFile("0.parquet", "SELECT 1 AS rate, 2 AS late", "");
+    assertThatThrownBy(() -> stageFiles(spec, file, file)).hasMessageContaining("twice");
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("late", "rate"), ISO_8859_1);
+    assertThatThrownBy(() -> stageFiles(spec, file))
+        .hasMessageContaining("two columns named 'rate'");
   }
 }

@@ -22,19 +22,18 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** A string column that has the same value in every row. Its chunks take about 50 bytes. */
-public record ConstantColumn(String name, @Nullable String value) {
-  SchemaElement toElement() {
+public record ConstantColumn(String name, @Nullable String value) implements GeneratedColumn {
+  @Override
+  public SchemaElement toElement() {
     return new SchemaElement(name)
         .setType(Type.BYTE_ARRAY)
         .setConverted_type(ConvertedType.UTF8)
         .setRepetition_type(FieldRepetitionType.OPTIONAL);
   }
 
-  /**
-   * Appends a chunk to {@code output}, whose first byte will lie at {@code outputOffset} of the
-   * file.
-   */
-  ColumnMetaData writeChunk(long rowCount, ByteArrayOutputStream output, long outputOffset)
+  @Override
+  public ColumnMetaData writeChunk(
+      long firstRowIndex, long rowCount, ByteArrayOutputStream output, long outputOffset)
       throws IOException {
     long dictionaryOffset = outputOffset + output.size();
     byte[] text = value == null ? new byte[0] : value.getBytes(UTF_8);
@@ -85,11 +84,7 @@ public record ConstantColumn(String name, @Nullable String value) {
   /** Returns one run of Parquet's RLE encoding for a bit width of 1. */
   private static byte[] encodeRun(long length, int bit) {
     ByteArrayOutputStream run = new ByteArrayOutputStream();
-    long header = length << 1;
-    for (; header >= 0x80; header >>>= 7) {
-      run.write((int) (header & 0x7F) | 0x80);
-    }
-    run.write((int) header);
+    GeneratedColumn.writeVarint(length << 1, run);
     run.write(bit);
     return run.toByteArray();
   }

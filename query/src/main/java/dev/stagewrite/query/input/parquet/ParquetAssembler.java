@@ -11,13 +11,13 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ public final class ParquetAssembler {
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<CopiedChunk> chunks = new ArrayList<>();
   private final List<CopiedRowGroup> copiedRowGroups = new ArrayList<>();
-  private final ByteArrayOutputStream constantChunks = new ByteArrayOutputStream();
-  private final long constantsOffset;
+  private final ByteArrayOutputStream generatedChunks = new ByteArrayOutputStream();
+  private final long generatedOffset;
   private final byte[] footer;
   private long nextOffset = ParquetFooter.MAGIC_BYTES;
 
@@ -44,25 +44,25 @@ public final class ParquetAssembler {
   private record Transfer(
       ParquetFooter source, long sourceOffset, long length, long targetOffset) {}
 
-  private record CopiedChunk(Location source, ColumnMetaData column) {}
+  private record CopiedChunk(Location source, ColumnMetaData column, StatisticsOrder order) {}
 
-  /** Computes the layout of the file. It modifies the chunk metadata of the selections' footers. */
+  /** Computes the layout of the file. */
   public ParquetAssembler(List<FileSelection> selections) throws IOException {
     selections.forEach(this::planTransfers);
-    constantsOffset = nextOffset;
-
+    generatedOffset = nextOffset;
+    Iterator<CopiedRowGroup> copies = copiedRowGroups.iterator();
     for (FileSelection selection : selections) {
-      for (RowGroup rowGroup : selection.rowGroups()) {
-        List<ColumnMetaData> columns = listColumns(selection, rowGroup);
-        for (ConstantColumn constant : selection.constants()) {
-          columns.add(constant.writeChunk(rowGroup.getNum_rows(), constantChunks, constantsOffset));
+      for (int index = 0; index < selection.rowGroupIndexes().size(); index++) {
+        CopiedRowGroup copy = copies.next();
+        for (GeneratedColumn column : selection.generatedColumns()) {
+          ColumnMetaData chunk =
+              column.writeChunk(
+                  copy.firstRowIndex(),
+                  copy.metadata().getNum_rows(),
+                  generatedChunks,
+                  generatedOffset);
+          copy.metadata().addToColumns(new ColumnChunk(0).setMeta_data(chunk));
         }
-        RowGroup copy =
-            new RowGroup(
-                columns.stream().map(column -> new ColumnChunk(0).setMeta_data(column)).toList(),
-                columns.stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum(),
-                rowGroup.getNum_rows());
-        copiedRowGroups.add(new CopiedRowGroup(selection.footer().getLocation(), copy));
       }
     }
     List<RowGroup> rowGroups = copiedRowGroups.stream().map(CopiedRowGroup::metadata).toList();
@@ -73,15 +73,6 @@ public final class ParquetAssembler {
                 selections.get(0).getSchema(),
                 rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(),
                 rowGroups));
-  }
-
-  /** Returns a file that has {@code schema} and no rows. */
-  public static byte[] createEmptyFile(List<SchemaElement> schema) throws IOException {
-    byte[] footer = encodeFooter(new FileMetaData(1, schema, 0, List.of()));
-    return ByteBuffer.allocate(ParquetFooter.MAGIC_BYTES + footer.length)
-        .put(encodeInteger(ParquetFooter.MAGIC))
-        .put(footer)
-        .array();
   }
 
   private static byte[] encodeFooter(FileMetaData metadata) throws IOException {
@@ -96,19 +87,37 @@ public final class ParquetAssembler {
     return ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(value).array();
   }
 
-  private static List<ColumnMetaData> listColumns(FileSelection selection, RowGroup rowGroup) {
-    List<ColumnMetaData> columns = new ArrayList<>();
-    for (ParquetField field : selection.fields()) {
-      for (int index = 0; index < field.leafCount(); index++) {
-        columns.add(rowGroup.getColumns().get(field.firstLeafIndex() + index).getMeta_data());
+  /** Adds the selected row groups and chunks, still with their offsets in the source. */
+  private void copyRowGroups(FileSelection selection) {
+    ParquetFooter source = selection.footer();
+    List<RowGroup> rowGroups = source.getMetadata().getRow_groups();
+    long firstRowIndex = 0;
+    int nextIndex = 0;
+    for (int rowGroupIndex : selection.rowGroupIndexes()) {
+      for (; nextIndex < rowGroupIndex; nextIndex++) {
+        firstRowIndex += rowGroups.get(nextIndex).getNum_rows();
       }
+      RowGroup rowGroup = rowGroups.get(rowGroupIndex);
+      RowGroup copy = new RowGroup(new ArrayList<>(), 0, rowGroup.getNum_rows());
+      for (FileSelection.CopiedField copiedField : selection.fields()) {
+        for (int index = 0; index < copiedField.field().leafCount(); index++) {
+          int leafIndex = copiedField.field().firstLeafIndex() + index;
+          ColumnMetaData column = rowGroup.getColumns().get(leafIndex).getMeta_data().deepCopy();
+          copy.addToColumns(new ColumnChunk(0).setMeta_data(column));
+          copy.setTotal_byte_size(copy.getTotal_byte_size() + column.getTotal_uncompressed_size());
+          chunks.add(
+              new CopiedChunk(source.getLocation(), column, source.getStatisticsOrder(leafIndex)));
+        }
+      }
+      copiedRowGroups.add(new CopiedRowGroup(source.getLocation(), firstRowIndex, copy));
     }
-    return columns;
   }
 
   private void planTransfers(FileSelection selection) {
+    int firstChunkIndex = chunks.size();
+    copyRowGroups(selection);
     List<ColumnMetaData> columns = new ArrayList<>();
-    selection.rowGroups().forEach(rowGroup -> columns.addAll(listColumns(selection, rowGroup)));
+    chunks.subList(firstChunkIndex, chunks.size()).forEach(chunk -> columns.add(chunk.column()));
     columns.sort(Comparator.comparingLong(ParquetFooter::getOffset));
     Transfer transfer = null;
     for (ColumnMetaData column : columns) {
@@ -130,7 +139,6 @@ public final class ParquetAssembler {
       }
       nextOffset = transfer.targetOffset() + transfer.length();
       relocateColumn(column, transfer.targetOffset() - transfer.sourceOffset());
-      chunks.add(new CopiedChunk(selection.footer().getLocation(), column));
     }
   }
 
@@ -159,7 +167,7 @@ public final class ParquetAssembler {
 
   /** Returns the minimum size of the file. */
   public long getSizeBytes() {
-    return constantsOffset + constantChunks.size() + footer.length;
+    return generatedOffset + generatedChunks.size() + footer.length;
   }
 
   /**
@@ -171,15 +179,15 @@ public final class ParquetAssembler {
     try {
       sink.write(Math.max(channel.size(), getSizeBytes()) - footer.length, ByteBuffer.wrap(footer));
       sink.write(0, ByteBuffer.wrap(encodeInteger(ParquetFooter.MAGIC)));
-      sink.write(constantsOffset, ByteBuffer.wrap(constantChunks.toByteArray()));
+      sink.write(generatedOffset, ByteBuffer.wrap(generatedChunks.toByteArray()));
       boolean isCached =
           transfers.stream()
               .allMatch(transfer -> transfer.source().isCached(transfer.sourceOffset()));
       (isCached ? Parallelism.SEQUENTIAL : parallelism)
           .forEach(transfers, transfer -> runTransfer(transfer, sink));
-      PageChecksums checksums = new PageChecksums(channel);
+      PageValidator validator = new PageValidator(channel);
       for (CopiedChunk chunk : chunks) {
-        checksums.checkChunk(chunk.source(), chunk.column());
+        validator.validateChunk(chunk.source(), chunk.column(), chunk.order());
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.RangeSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class ParquetFooter {
+  /** Tells the user what to give in place of an unsupported location. */
+  public static final String SUPPORTED_INPUTS =
+      "An input is an Iceberg table, or files and prefixes that are all Parquet or all CSV (.csv, .tsv)";
+
   static final int MAGIC = 0x31524150;
   static final int MAGIC_BYTES = 4;
   static final int TRAILER_BYTES = 8;
@@ -40,7 +45,9 @@ public final class ParquetFooter {
   private final long tailOffset;
   private final byte[] tail;
   private final FileMetaData metadata;
+  private final WriterMetadata writerMetadata;
   private final List<ParquetField> fields;
+  private final List<StatisticsOrder> statisticsOrders = new ArrayList<>();
 
   private ParquetFooter(
       ObjectStore store,
@@ -66,7 +73,8 @@ public final class ParquetFooter {
       throw new IOException(
           magic == ENCRYPTED_MAGIC
               ? "it is encrypted"
-              : "it does not end with PAR1, so it is truncated or has another format");
+              : "it does not end with PAR1, so it is truncated or has another format. "
+                  + SUPPORTED_INPUTS);
     }
     int length = getFooterLength(tail);
     long offset = sizeBytes - TRAILER_BYTES - length;
@@ -81,8 +89,35 @@ public final class ParquetFooter {
                 offset >= tailOffset
                     ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
                     : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
-    fields = ParquetField.listFields(metadata.getSchema());
+    writerMetadata = new WriterMetadata(metadata);
+    fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
     checkRowGroups(offset);
+    fields.forEach(field -> field.node().forEachLeaf(this::removeInvalidBounds));
+  }
+
+  /** Handles the chunks of the next leaf, so that no reader sees bounds of an undefined order. */
+  private void removeInvalidBounds(LeafType leaf) {
+    int index = statisticsOrders.size();
+    StatisticsOrder order =
+        StatisticsOrder.of(
+            leaf,
+            index < metadata.getColumn_ordersSize()
+                && metadata.getColumn_orders().get(index).isSetTYPE_ORDER());
+    statisticsOrders.add(order);
+    for (RowGroup rowGroup : metadata.getRow_groups()) {
+      ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
+      if (column.isSetStatistics()) {
+        order.removeInvalidBounds(column.getStatistics());
+      }
+    }
+  }
+
+  StatisticsOrder getStatisticsOrder(int leafIndex) {
+    return statisticsOrders.get(leafIndex);
+  }
+
+  public WriterMetadata getWriterMetadata() {
+    return writerMetadata;
   }
 
   /** Keeps only the trailer of a footer that is read again, since that read may wait for memory. */
@@ -154,6 +189,9 @@ public final class ParquetFooter {
                     || column.getTotal_compressed_size() <= 0
                     || column.getTotal_compressed_size() > footerOffset - getOffset(column)))) {
           throw new IOException("a column chunk lies outside the file");
+        }
+        if (column.getNum_values() < rowGroup.getNum_rows()) {
+          throw new IOException("a column chunk has fewer values than its row group has rows");
         }
       }
     }

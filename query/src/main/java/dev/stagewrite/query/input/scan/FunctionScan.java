@@ -42,7 +42,6 @@ public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> fi
 
   /** Returns a SELECT of the columns of {@link FetchedInput#getSelectSql}. */
   public String formatSelect() {
-    return input.formatSelectFrom(
-        input.findOnlyFile().orElseThrow(), ScanFunction.CALL_SQL, file.getEnumColumns().names());
+    return input.formatSelectFrom(ScanFunction.CALL_SQL, file.getEnumColumns().names());
   }
 }

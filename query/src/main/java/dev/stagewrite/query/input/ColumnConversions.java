@@ -1,0 +1,114 @@
+package dev.stagewrite.query.input;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.parquet.FieldNode;
+import dev.stagewrite.query.input.parquet.FileSelection;
+import dev.stagewrite.query.input.parquet.GeneratedColumn;
+import dev.stagewrite.query.input.parquet.ParquetField;
+import dev.stagewrite.query.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.parquet.format.SchemaElement;
+
+/**
+ * Names the columns of an input's local copies, and computes the input's columns from them.
+ *
+ * <p>One scan must read all copies, because DuckDB does not keep the order of the branches of a
+ * UNION ALL below an aggregate. So each representation of a column gets a name of its own, which is
+ * NULL in the copies that have another one.
+ */
+final class ColumnConversions {
+  private static final String ANY_NAME = "value";
+
+  private final Map<String, SqlType> typesByName = new LinkedHashMap<>();
+  private final Map<Representation, String> copyNames = new HashMap<>();
+  private final Map<String, List<String>> expressionsByName = new HashMap<>();
+  private final Set<String> computedNames = new HashSet<>();
+
+  private record Representation(String name, List<SchemaElement> elements, String expression) {}
+
+  ColumnConversions(List<Column> columns) {
+    columns.forEach(column -> typesByName.put(column.name(), SqlType.parse(column.type())));
+  }
+
+  /** Returns the names of the fetched columns, in order. */
+  Set<String> listNames() {
+    return typesByName.keySet();
+  }
+
+  /** Registers {@code field} as a file's representation of the column {@code name}. */
+  FileSelection.CopiedField addField(String name, ParquetField field) {
+    SqlType type = requireNonNull(typesByName.get(name));
+    FieldNode node = field.node();
+    if (node.needsConversion(type)) {
+      computedNames.add(name);
+    }
+    List<SchemaElement> elements = node.toElements(ANY_NAME, type);
+    elements.get(0).unsetRepetition_type();
+    String copyName = chooseName(name, elements, value -> node.formatValue(value, type));
+    return new FileSelection.CopiedField(field, node.toElements(copyName, type));
+  }
+
+  /** Registers a generated representation, which {@code createColumn} builds under a given name. */
+  GeneratedColumn addGeneratedColumn(String name, Function<String, GeneratedColumn> createColumn) {
+    SchemaElement element = createColumn.apply(ANY_NAME).toElement().setRepetition_type(null);
+    return createColumn.apply(chooseName(name, List.of(element), value -> value));
+  }
+
+  private String chooseName(
+      String name, List<SchemaElement> elements, UnaryOperator<String> formatValue) {
+    return copyNames.computeIfAbsent(
+        new Representation(name, elements, formatValue.apply(ANY_NAME)),
+        unused -> {
+          List<String> expressions =
+              expressionsByName.computeIfAbsent(name, key -> new ArrayList<>());
+          String copyName = expressions.isEmpty() ? name : "stagewrite_column_" + copyNames.size();
+          expressions.add(
+              "CAST("
+                  + formatValue.apply(Sql.quoteIdentifier(copyName))
+                  + " AS "
+                  + typesByName.get(name)
+                  + ")");
+          return copyName;
+        });
+  }
+
+  /** Returns whether a column's values differ from the stored ones by more than a cast. */
+  boolean isComputed(String name) {
+    return computedNames.contains(name);
+  }
+
+  /**
+   * Returns a SELECT from the copies. The {@code unconvertedNames} keep the types of {@code
+   * sourceSql}.
+   */
+  String formatSelect(String sourceSql, Set<String> unconvertedNames) {
+    StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
+    for (String name : typesByName.keySet()) {
+      selectList.add(
+          (unconvertedNames.contains(name) ? "" : formatValue(name) + " AS ")
+              + Sql.quoteIdentifier(name));
+    }
+    return "SELECT " + selectList + " FROM " + sourceSql;
+  }
+
+  private String formatValue(String name) {
+    List<String> expressions =
+        expressionsByName.getOrDefault(
+            name, List.of("CAST(NULL AS " + typesByName.get(name) + ")"));
+    return expressions.size() == 1
+        ? expressions.get(0)
+        : "coalesce(" + String.join(", ", expressions) + ")";
+  }
+}
