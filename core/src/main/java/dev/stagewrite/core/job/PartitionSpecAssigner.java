@@ -74,9 +74,8 @@ final class PartitionSpecAssigner {
               .toList(),
           partitionBy);
     }
-    if (mode == WriteMode.OVERWRITE_PARTITIONS && spec.isUnpartitioned()) {
-      throw StagewriteException.ofInvalidInput(
-          "Mode overwrite-partitions needs a partitioned table. To replace all rows, use mode overwrite");
+    if (mode == WriteMode.OVERWRITE_PARTITIONS) {
+      PartitionOverwriteRules.checkSpec(spec);
     }
     return spec;
   }

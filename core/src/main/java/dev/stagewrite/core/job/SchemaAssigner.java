@@ -3,8 +3,11 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -25,12 +28,16 @@ public final class SchemaAssigner {
   }
 
   /**
-   * Returns the table's definition after the job. Writers match its columns by name, and cast
-   * values to its types.
+   * Returns the table's definition after the job. Writers match its columns by name, ignoring case,
+   * and convert values to its types.
    *
    * <p>An overwrite takes the order and types of {@code columns}; a column keeps its id unless its
    * type changes other than by widening. The other modes keep the table's order, may add nullable
-   * columns and widen types, and refuse any other difference.
+   * columns and widen types. They ignore the case of names, keep the table's type where {@link
+   * NumberConverter} applies, and refuse any other difference.
+   *
+   * <p>In every mode, a column of type {@code unknown}, which is an untyped NULL, takes the table's
+   * type, or {@code int} if the table lacks it.
    *
    * @param columns the output columns; their ids are ignored
    * @param partitionBy partition fields such as {@code day(event_timestamp)}; empty keeps the
@@ -41,10 +48,34 @@ public final class SchemaAssigner {
     TableMetadata metadata = head.map(TableHead::metadata).orElse(null);
     Schema schema =
         metadata == null
-            ? TypeUtil.assignIncreasingFreshIds(columns)
+            ? TypeUtil.assignIncreasingFreshIds(
+                new Schema(
+                    replaceUnknownTypes(columns.asStruct()).asStructType().fields(),
+                    columns.identifierFieldIds()))
             : evolveSchema(metadata, columns, mode);
-    return TableDefinition.of(
-        PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata));
+    return TableDefinition.of(PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata))
+        .withWriterProperties(
+            TableProperties.selectWriterProperties(
+                metadata == null ? Map.of() : metadata.properties()));
+  }
+
+  /**
+   * Refuses a partition overwrite by a job whose days or hours, in {@code zone}, are not those of
+   * the table's time partitions.
+   */
+  public static void checkTimeZone(TableDefinition definition, WriteMode mode, ZoneId zone) {
+    if (mode == WriteMode.OVERWRITE_PARTITIONS) {
+      PartitionOverwriteRules.checkTimeZone(definition.parseSpec(), zone);
+    }
+  }
+
+  /**
+   * Returns the type of an empty map without key and value types. Iceberg allows no key of type
+   * {@code unknown}, so the key is an {@code int}.
+   */
+  public static Type createUntypedMap(int keyId, int valueId) {
+    return Types.MapType.ofOptional(
+        keyId, valueId, Types.IntegerType.get(), Types.UnknownType.get());
   }
 
   private static Schema evolveSchema(TableMetadata metadata, Schema columns, WriteMode mode) {
@@ -65,7 +96,7 @@ public final class SchemaAssigner {
     List<Types.NestedField> fields = new ArrayList<>();
     if (!isOverwrite) {
       for (Types.NestedField tableField : table.fields()) {
-        Types.NestedField outputField = output.field(tableField.name());
+        Types.NestedField outputField = findMatchingField(tableField, table, output);
         if (outputField == null) {
           differences.add("column '" + prefix + tableField.name() + "' is missing");
         }
@@ -73,7 +104,10 @@ public final class SchemaAssigner {
       }
     }
     for (Types.NestedField outputField : output.fields()) {
-      Types.NestedField tableField = table.field(outputField.name());
+      Types.NestedField tableField =
+          isOverwrite
+              ? table.field(outputField.name())
+              : findMatchingField(outputField, output, table);
       if (tableField == null) {
         fields.add(createField(isOverwrite ? outputField : outputField.asOptional()));
       } else if (isOverwrite) {
@@ -81,6 +115,23 @@ public final class SchemaAssigner {
       }
     }
     return Types.StructType.of(fields);
+  }
+
+  /** Ignores case, unless either struct has several fields that only case distinguishes. */
+  private static Types.@Nullable NestedField findMatchingField(
+      Types.NestedField field, Types.StructType parent, Types.StructType other) {
+    List<Types.NestedField> matches = listFieldsIgnoringCase(other, field.name());
+    return matches.size() == 1 && listFieldsIgnoringCase(parent, field.name()).size() == 1
+        ? matches.get(0)
+        : other.field(field.name());
+  }
+
+  private static List<Types.NestedField> listFieldsIgnoringCase(
+      Types.StructType struct, String name) {
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    return struct.fields().stream()
+        .filter(field -> field.name().toLowerCase(Locale.ROOT).equals(lowerCaseName))
+        .toList();
   }
 
   private Types.NestedField mergeField(
@@ -111,11 +162,16 @@ public final class SchemaAssigner {
 
   /** Returns null if the two types cannot share a field id. */
   private @Nullable Type mergeType(String prefix, Type table, Type output) {
+    if (output.typeId() == Type.TypeID.UNKNOWN) {
+      return table;
+    }
     if (table.isPrimitiveType() && output.isPrimitiveType()) {
       if (TypeUtil.isPromotionAllowed(table, output.asPrimitiveType())) {
         return output;
       }
-      return !isOverwrite && TypeUtil.isPromotionAllowed(output, table.asPrimitiveType())
+      return !isOverwrite
+              && (TypeUtil.isPromotionAllowed(output, table.asPrimitiveType())
+                  || NumberConverter.needsConversion(output, table))
           ? table
           : null;
     }
@@ -126,11 +182,13 @@ public final class SchemaAssigner {
       Types.NestedField element =
           mergeField(
               prefix, table.asListType().fields().get(0), output.asListType().fields().get(0));
-      return element.isOptional()
-          ? Types.ListType.ofOptional(element.fieldId(), element.type())
-          : Types.ListType.ofRequired(element.fieldId(), element.type());
+      return createListType(element);
     }
     if (table.isMapType() && output.isMapType()) {
+      if (output.equals(
+          createUntypedMap(output.asMapType().keyId(), output.asMapType().valueId()))) {
+        return table;
+      }
       Types.NestedField key =
           mergeField(prefix, table.asMapType().fields().get(0), output.asMapType().fields().get(0));
       if (!key.type().equals(table.asMapType().keyType())) {
@@ -138,17 +196,46 @@ public final class SchemaAssigner {
       }
       Types.NestedField value =
           mergeField(prefix, table.asMapType().fields().get(1), output.asMapType().fields().get(1));
-      return value.isOptional()
-          ? Types.MapType.ofOptional(key.fieldId(), value.fieldId(), key.type(), value.type())
-          : Types.MapType.ofRequired(key.fieldId(), value.fieldId(), key.type(), value.type());
+      return createMapType(key, value);
     }
     return null;
   }
 
   private Types.NestedField createField(Types.NestedField output) {
-    return TypeUtil.assignFreshIds(Types.StructType.of(output), () -> ++lastFieldId)
+    return TypeUtil.assignFreshIds(
+            replaceUnknownTypes(Types.StructType.of(output)), () -> ++lastFieldId)
         .asStructType()
         .fields()
         .get(0);
+  }
+
+  private static Type replaceUnknownTypes(Type type) {
+    if (!type.isNestedType()) {
+      return type.typeId() == Type.TypeID.UNKNOWN ? Types.IntegerType.get() : type;
+    }
+    List<Types.NestedField> fields =
+        type.asNestedType().fields().stream()
+            .map(
+                field ->
+                    Types.NestedField.from(field).ofType(replaceUnknownTypes(field.type())).build())
+            .toList();
+    if (type.isListType()) {
+      return createListType(fields.get(0));
+    }
+    return type.isMapType()
+        ? createMapType(fields.get(0), fields.get(1))
+        : Types.StructType.of(fields);
+  }
+
+  private static Type createListType(Types.NestedField element) {
+    return element.isOptional()
+        ? Types.ListType.ofOptional(element.fieldId(), element.type())
+        : Types.ListType.ofRequired(element.fieldId(), element.type());
+  }
+
+  private static Type createMapType(Types.NestedField key, Types.NestedField value) {
+    return value.isOptional()
+        ? Types.MapType.ofOptional(key.fieldId(), value.fieldId(), key.type(), value.type())
+        : Types.MapType.ofRequired(key.fieldId(), value.fieldId(), key.type(), value.type());
   }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -13,13 +16,29 @@ import org.apache.iceberg.SchemaParser;
  *
  * @param schemaJson the schema
  * @param specJson the partition spec
+ * @param writerProperties the table's properties that affect how data files are encoded
  */
-public record TableDefinition(JsonNode schemaJson, JsonNode specJson) {
+public record TableDefinition(
+    JsonNode schemaJson, JsonNode specJson, Map<String, String> writerProperties) {
+  /** A plan of format version 1 has no {@code writerProperties}. */
+  public TableDefinition {
+    writerProperties =
+        writerProperties == null
+            ? Map.of()
+            : Collections.unmodifiableMap(new TreeMap<>(writerProperties));
+  }
+
+  /** Returns a copy with other {@code writerProperties}. */
+  public TableDefinition withWriterProperties(Map<String, String> value) {
+    return new TableDefinition(schemaJson, specJson, value);
+  }
+
   /** Returns the definition of a spec and its schema. */
   public static TableDefinition of(PartitionSpec spec) {
     return new TableDefinition(
         Json.decodeValue(SchemaParser.toJson(spec.schema()).getBytes(UTF_8), JsonNode.class),
-        Json.decodeValue(PartitionSpecParser.toJson(spec).getBytes(UTF_8), JsonNode.class));
+        Json.decodeValue(PartitionSpecParser.toJson(spec).getBytes(UTF_8), JsonNode.class),
+        Map.of());
   }
 
   /** Parses the spec; {@code PartitionSpec.schema()} is the schema. */

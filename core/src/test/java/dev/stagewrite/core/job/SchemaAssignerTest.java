@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.testing.TestTable;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -72,6 +74,48 @@ class SchemaAssignerTest {
     assertThat(after.idToName()).containsAllEntriesOf(before.idToName());
     assertThat(after.findType("items.element.value").asStructType().fields())
         .containsExactly(optional(5, "x", LONG), optional(6, "y", LONG), optional(7, "z", STRING));
+  }
+
+  @Test
+  void appendKeepsTableNamesAndTypesForOtherCaseNullsAndNumbers() {
+    Schema before =
+        commitSchema(APPEND, createNestedSchema(optional(10, "x", STRING), optional(11, "y", LONG)))
+            .schema();
+    Schema output =
+        createNestedSchema(
+            optional(10, "X", Types.UnknownType.get()),
+            optional(11, "Y", Types.DecimalType.of(38, 0)));
+    assertThat(commitSchema(APPEND, output).schema().asStruct()).isEqualTo(before.asStruct());
+  }
+
+  @Test
+  void refusesPartitionOverwriteOfBuckets() {
+    commitSchema(OVERWRITE, EVENTS, "day(at)", "bucket(4, id)");
+    assertFailure(
+        () -> commitSchema(OVERWRITE_PARTITIONS, EVENTS), ErrorCode.INVALID_INPUT, "bucket[4](id)");
+  }
+
+  @Test
+  void refusesPartitionOverwriteOnlyIfLocalPeriodsDifferFromPartitions() {
+    checkTimeZone("day(at)", "Etc/UTC");
+    checkTimeZone("hour(at)", "America/New_York");
+    checkTimeZone("at_day", "Asia/Singapore");
+    assertFailure(
+        () -> checkTimeZone("day(at)", "Europe/London"),
+        ErrorCode.INVALID_INPUT,
+        "adjacent local day");
+    assertFailure(
+        () -> checkTimeZone("hour(at)", "Asia/Kolkata"),
+        ErrorCode.INVALID_INPUT,
+        "adjacent local hour");
+  }
+
+  private static void checkTimeZone(String partitionField, String zone) {
+    SchemaAssigner.checkTimeZone(
+        SchemaAssigner.assignDefinition(
+            EVENTS, List.of(partitionField), OVERWRITE_PARTITIONS, Optional.empty()),
+        OVERWRITE_PARTITIONS,
+        ZoneId.of(zone));
   }
 
   @Test

@@ -123,7 +123,9 @@ public final class BucketEncoder {
   private void writeRows(int bucket, Entries rows) {
     ParquetFileWriter file = openFiles[bucket];
     if (file == null) {
-      file = new ParquetFileWriter(schema, scratch, /* isIntermediate= */ true);
+      file =
+          new ParquetFileWriter(
+              schema, scratch, /* isIntermediate= */ true, /* hasDeltaEncodings= */ true);
       openFiles[bucket] = file;
     }
     retainedBytes -= file.getRetainedBytes();

@@ -21,6 +21,7 @@ final class ColumnWriter {
   private final LeafColumn column;
   private final PageScratch scratch;
   private final boolean isIntermediate;
+  private final boolean hasDeltaEncodings;
 
   /** If this is set, {@link #values} and {@link #dictionary} hold indexes into it. */
   private @Nullable ValueBuffer enumLabels;
@@ -36,7 +37,9 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
-  ColumnWriter(LeafColumn column, PageScratch scratch, boolean isIntermediate) {
+  ColumnWriter(
+      LeafColumn column, PageScratch scratch, boolean isIntermediate, boolean hasDeltaEncodings) {
+    this.hasDeltaEncodings = hasDeltaEncodings;
     this.isIntermediate = isIntermediate;
     this.column = column;
     this.scratch = scratch;
@@ -177,14 +180,15 @@ final class ColumnWriter {
     chunk.addBounds(values);
     int count = values.getCount();
     org.apache.parquet.format.Type type = column.getPhysicalType();
-    if (count > 0
+    if (hasDeltaEncodings
+        && count > 0
         && (type == org.apache.parquet.format.Type.INT32
             || type == org.apache.parquet.format.Type.INT64)) {
       Encodings.writeDeltas(
           values.getWords(), count, type == org.apache.parquet.format.Type.INT32, page);
       return Encoding.DELTA_BINARY_PACKED;
     }
-    if (count > 0 && type == org.apache.parquet.format.Type.BYTE_ARRAY) {
+    if (hasDeltaEncodings && count > 0 && type == org.apache.parquet.format.Type.BYTE_ARRAY) {
       long[] lengths = scratch.reserveNumbers(count);
       for (int index = 0; index < count; index++) {
         lengths[index] = values.getLength(index);

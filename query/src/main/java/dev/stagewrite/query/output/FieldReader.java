@@ -1,6 +1,7 @@
 package dev.stagewrite.query.output;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.NumberConverter;
 import dev.stagewrite.query.engine.NativeFunction;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -132,10 +133,12 @@ final class FieldReader {
       case "MAP" -> type.isMapType();
       case "LIST", "ARRAY" -> type.isListType();
       case "BLOB" -> type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
-      default ->
-          type.isPrimitiveType()
-              && TypeUtil.isPromotionAllowed(
-                  OutputTypes.toPrimitiveType(name, source), type.asPrimitiveType());
+      default -> {
+        Type sourceType = OutputTypes.toPrimitiveType(name, source);
+        yield type.isPrimitiveType()
+            && (TypeUtil.isPromotionAllowed(sourceType, type.asPrimitiveType())
+                || NumberConverter.needsConversion(sourceType, type));
+      }
     };
   }
 

@@ -2,6 +2,7 @@ package dev.stagewrite.query.output;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.query.engine.Engine;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,9 +67,12 @@ public final class OutputTypes {
     Types.NestedField first = fields.get(0);
     return switch (type.name()) {
       case "STRUCT" -> Types.StructType.of(fields);
+
       case "MAP" ->
-          Types.MapType.ofOptional(
-              first.fieldId(), fields.get(1).fieldId(), first.type(), fields.get(1).type());
+          first.type().typeId() == Type.TypeID.UNKNOWN
+              ? SchemaAssigner.createUntypedMap(first.fieldId(), fields.get(1).fieldId())
+              : Types.MapType.ofOptional(
+                  first.fieldId(), fields.get(1).fieldId(), first.type(), fields.get(1).type());
       default -> Types.ListType.ofOptional(first.fieldId(), first.type());
     };
   }
@@ -76,8 +80,8 @@ public final class OutputTypes {
   static Type.PrimitiveType toPrimitiveType(String column, DuckDbType type) {
     return switch (type.name()) {
       case "BOOLEAN" -> Types.BooleanType.get();
-      case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "NULL" ->
-          Types.IntegerType.get();
+      case "NULL" -> Types.UnknownType.get();
+      case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT" -> Types.IntegerType.get();
       case "BIGINT", "UINTEGER" -> Types.LongType.get();
       case "UBIGINT" -> Types.DecimalType.of(20, 0);
       case "HUGEINT", "UHUGEINT" -> Types.DecimalType.of(38, 0);

@@ -40,19 +40,19 @@ final class ParquetFileWriter {
   private long estimatedSizeBytes;
   private long retainedBytes;
 
-  ParquetFileWriter(ParquetSchema schema, PageScratch scratch) {
-    this(schema, scratch, false);
-  }
-
   /**
    * An intermediate file is read once and whole, so it has no bounds, and its numbers are only
    * bit-packed.
    */
-  ParquetFileWriter(ParquetSchema schema, PageScratch scratch, boolean isIntermediate) {
+  ParquetFileWriter(
+      ParquetSchema schema,
+      PageScratch scratch,
+      boolean isIntermediate,
+      boolean hasDeltaEncodings) {
     this.schema = schema;
     columns =
         schema.getLeaves().stream()
-            .map(leaf -> new ColumnWriter(leaf, scratch, isIntermediate))
+            .map(leaf -> new ColumnWriter(leaf, scratch, isIntermediate, hasDeltaEncodings))
             .toList();
     statistics = schema.getLeaves().stream().map(ColumnStatistics::new).toList();
   }

@@ -21,7 +21,7 @@ public final class ResultStream implements AutoCloseable {
 
   /** Receives the chunks of a result. */
   @FunctionalInterface
-  interface ChunkConsumer {
+  public interface ChunkConsumer {
     /** Reads a chunk. The vector of each column index is valid only during the call. */
     void acceptChunk(IntFunction<ByteBuffer> vectors, int rowCount);
   }
@@ -52,7 +52,7 @@ public final class ResultStream implements AutoCloseable {
   }
 
   /** Runs the query. It throws if the query fails or is cancelled, also after some chunks. */
-  void readChunks(ChunkConsumer consumer) {
+  public void readChunks(ChunkConsumer consumer) {
     try (org.duckdb.DuckDBChunkedResult result = statement.query()) {
       ByteBuffer pointer = NativeFunction.getResultPointer(result);
       while (NativeFunction.FETCH_CHUNK.call(pointer) instanceof ByteBuffer chunk) {

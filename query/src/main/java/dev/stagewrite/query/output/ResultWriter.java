@@ -2,7 +2,6 @@ package dev.stagewrite.query.output;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.query.engine.Engine;
 import java.nio.ByteBuffer;
@@ -35,7 +34,7 @@ public final class ResultWriter {
   private final List<FieldReader> readers;
   private final Partitioner partitioner;
   private final PageScratch scratch;
-  private final long targetFileSizeBytes;
+  private final FileOptions options;
   private final long memoryLimitBytes;
   private final Consumer<EncodedFile> sink;
   private final Map<List<@Nullable Object>, ParquetFileWriter> openFiles = new LinkedHashMap<>();
@@ -43,17 +42,17 @@ public final class ResultWriter {
   private long retainedBytes;
 
   private ResultWriter(
-      PartitionSpec spec,
+      FileOptions options,
       List<DuckDbType.Field> columns,
       PageScratch scratch,
-      long targetFileSizeBytes,
       long memoryLimitBytes,
       Consumer<EncodedFile> sink) {
+    PartitionSpec spec = options.spec();
     schema = new ParquetSchema(spec.schema());
     readers = FieldReader.matchColumns(schema, spec.schema().columns(), columns);
     partitioner = new Partitioner(spec, schema, readers);
     this.scratch = scratch;
-    this.targetFileSizeBytes = targetFileSizeBytes;
+    this.options = options;
     this.memoryLimitBytes = memoryLimitBytes;
     this.sink = sink;
   }
@@ -63,62 +62,59 @@ public final class ResultWriter {
    * thread.
    */
   public static void writeResult(Engine engine, String sql, PartitionSpec spec, Attempt attempt) {
-    encodeResult(engine, sql, spec, DEFAULT_TARGET_FILE_SIZE_BYTES, file -> file.upload(attempt));
+    encodeResult(
+        engine,
+        sql,
+        FileOptions.of(spec, DEFAULT_TARGET_FILE_SIZE_BYTES),
+        file -> file.upload(attempt));
   }
 
   /**
-   * Encodes the result of {@code sql}. Its columns are matched to the schema of {@code spec} by
+   * Encodes the result of {@code sql}. Its columns are matched to the schema of {@code options} by
    * name; an optional column that it lacks is NULL.
    *
    * @param sink receives each finished file on this thread, and none for an empty result; if this
    *     method throws, the files are not the whole result
    */
   public static void encodeResult(
-      Engine engine,
-      String sql,
-      PartitionSpec spec,
-      long targetFileSizeBytes,
-      Consumer<EncodedFile> sink) {
-    encodeResult(engine, sql, spec, targetFileSizeBytes, MEMORY_LIMIT_BYTES, sink);
+      Engine engine, String sql, FileOptions options, Consumer<EncodedFile> sink) {
+    encodeResult(engine, sql, options, MEMORY_LIMIT_BYTES, sink);
   }
 
-  /** Runs a prepared query, and encodes its result. */
+  /** Runs a prepared query, and encodes its result with the default encodings. */
   public static void encodeResult(
       ResultStream result,
       PartitionSpec spec,
       long targetFileSizeBytes,
       Consumer<EncodedFile> sink) {
-    encodeResult(result, spec, targetFileSizeBytes, MEMORY_LIMIT_BYTES, sink);
+    encodeResult(result, FileOptions.of(spec, targetFileSizeBytes), sink);
+  }
+
+  /** Runs a prepared query, and encodes its result. */
+  public static void encodeResult(
+      ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
+    encodeResult(result, options, MEMORY_LIMIT_BYTES, sink);
   }
 
   /** Encodes within this writer's share of {@code memoryLimitBytes}. */
   static void encodeResult(
       Engine engine,
       String sql,
-      PartitionSpec spec,
-      long targetFileSizeBytes,
+      FileOptions options,
       long memoryLimitBytes,
       Consumer<EncodedFile> sink) {
     try (ResultStream result = new ResultStream(engine, sql)) {
-      encodeResult(result, spec, targetFileSizeBytes, memoryLimitBytes, sink);
+      encodeResult(result, options, memoryLimitBytes, sink);
     }
   }
 
   private static void encodeResult(
-      ResultStream result,
-      PartitionSpec spec,
-      long targetFileSizeBytes,
-      long memoryLimitBytes,
-      Consumer<EncodedFile> sink) {
-    if (targetFileSizeBytes <= 0) {
-      throw StagewriteException.ofInvalidInput(
-          "The target file size is %d bytes; expected a positive size", targetFileSizeBytes);
-    }
+      ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
+
     WRITER_COUNT.incrementAndGet();
     try (PageScratch scratch = PageScratch.acquireScratch()) {
       ResultWriter writer =
-          new ResultWriter(
-              spec, result.getColumns(), scratch, targetFileSizeBytes, memoryLimitBytes, sink);
+          new ResultWriter(options, result.getColumns(), scratch, memoryLimitBytes, sink);
       result.readChunks(writer::writeChunk);
       List.copyOf(writer.openFiles.keySet()).forEach(writer::finishFile);
     } finally {
@@ -142,7 +138,8 @@ public final class ResultWriter {
    */
   private void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
     long sizeBytes = FieldReader.loadVectors(readers, vectors, rowCount);
-    long sliceCount = 1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + targetFileSizeBytes / 4);
+    long sliceCount =
+        1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + options.targetFileSizeBytes() / 4);
     int sliceLength = (int) Math.max(1, rowCount / sliceCount);
     for (int firstRow = 0; firstRow < rowCount; firstRow += sliceLength) {
       int count = Math.min(sliceLength, rowCount - firstRow);
@@ -159,10 +156,14 @@ public final class ResultWriter {
 
   private void writeRows(List<@Nullable Object> partition, Entries partitionRows) {
     ParquetFileWriter file =
-        openFiles.computeIfAbsent(partition, unused -> new ParquetFileWriter(schema, scratch));
+        openFiles.computeIfAbsent(
+            partition,
+            unused ->
+                new ParquetFileWriter(
+                    schema, scratch, /* isIntermediate= */ false, options.hasDeltaEncodings()));
     retainedBytes -= file.getRetainedBytes();
     file.writeRows(readers, partitionRows);
-    boolean isFull = file.hasReachedSize(targetFileSizeBytes);
+    boolean isFull = file.hasReachedSize(options.targetFileSizeBytes());
     retainedBytes += file.getRetainedBytes();
     if (isFull) {
       finishFile(partition);

@@ -4,8 +4,10 @@ import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.NumberConverter;
 import dev.stagewrite.query.engine.EnumLayout;
 import dev.stagewrite.query.engine.NativeFunction;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -29,6 +31,8 @@ final class VectorReader {
   private final @Nullable ValueBuffer enumLabels;
   private final int fixedLength;
   private final boolean isUuid;
+  private final boolean needsConversion;
+  private final int sourceScale;
   private int widthBytes;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private int[] integers = new int[0];
@@ -49,6 +53,11 @@ final class VectorReader {
     isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
     isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);
     enumLabels = sourceName.equals("ENUM") ? new ValueBuffer(true) : null;
+    needsConversion =
+        source != null
+            && NumberConverter.needsConversion(
+                OutputTypes.toPrimitiveType(column.name(), source), column.type());
+    sourceScale = sourceName.equals("DECIMAL") ? requireNonNull(source).parameters().get(1) : 0;
     widthBytes =
         switch (sourceName) {
           case "BOOLEAN", "TINYINT", "UTINYINT" -> 1;
@@ -123,6 +132,12 @@ final class VectorReader {
     int start = target.getCount();
     if (isString) {
       readStrings(entries, target);
+    } else if (needsConversion) {
+      for (int index : entries.indexes()) {
+        if (index >= 0) {
+          readConvertedNumber(index, target);
+        }
+      }
     } else if (target.isBinary()) {
       for (int index : entries.indexes()) {
         if (index >= 0) {
@@ -279,14 +294,50 @@ final class VectorReader {
     }
   }
 
+  private void readConvertedNumber(int index, ValueBuffer target) {
+    long low = readLowBits(index);
+    long high = readHighBits(index, low);
+    BigDecimal value;
+    if (high == low >> 63 && (high == 0 || !isUnsigned)) {
+      value = BigDecimal.valueOf(low, sourceScale);
+    } else {
+      byte[] digits = ByteBuffer.allocate(16).putLong(high).putLong(low).array();
+      value =
+          new BigDecimal(
+              isUnsigned ? new BigInteger(1, digits) : new BigInteger(digits), sourceScale);
+    }
+    Number converted = NumberConverter.convertNumber(value, column.type(), column.name());
+    if (target.isBinary()) {
+      BigInteger unscaled = ((BigDecimal) converted).unscaledValue();
+      target.addBigEndian(unscaled.shiftRight(64).longValue(), unscaled.longValue(), fixedLength);
+      return;
+    }
+    target.reserveWords(1)[target.getCount()] =
+        switch (column.type().typeId()) {
+          case FLOAT -> Float.floatToRawIntBits(converted.floatValue());
+          case DOUBLE -> Double.doubleToRawLongBits(converted.doubleValue());
+          case DECIMAL -> ((BigDecimal) converted).unscaledValue().longValue();
+          default -> converted.longValue();
+        };
+    target.setCount(target.getCount() + 1);
+  }
+
+  private long readLowBits(int index) {
+    return widthBytes == 16 ? data.getLong(16 * index) : readNumber(index);
+  }
+
+  private long readHighBits(int index, long lowBits) {
+    return widthBytes == 16 ? data.getLong(16 * index + 8) : isUnsigned ? 0 : lowBits >> 63;
+  }
+
   /** Appends an enum's label, or the big-endian bytes of a UUID or a wide decimal. */
   private void readAsBinary(int index, ValueBuffer target) {
     if (enumLabels != null) {
       target.addValue(enumLabels, (int) readNumber(index));
       return;
     }
-    long low = widthBytes == 16 ? data.getLong(16 * index) : readNumber(index);
-    long high = widthBytes == 16 ? data.getLong(16 * index + 8) : isUnsigned ? 0 : low >> 63;
+    long low = readLowBits(index);
+    long high = readHighBits(index, low);
     if (isUuid) {
       high ^= Long.MIN_VALUE; // DuckDB inverts this bit so that UUIDs sort as signed integers.
     } else if ((isUnsigned && high < 0) || !hasAtMost38Digits(high, low)) {

@@ -2,6 +2,8 @@ package dev.stagewrite.query.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 
 /**
@@ -19,10 +22,15 @@ import org.apache.iceberg.PartitionSpec;
  */
 final class OutputFixture implements AutoCloseable {
   final Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);
+  boolean hasDeltaEncodings;
   private int fileCount;
 
   PartitionSpec.Builder startSpec(String sql) {
-    return PartitionSpec.builderFor(OutputTypes.toSchema(engine, sql));
+    return PartitionSpec.builderFor(
+        SchemaAssigner.assignDefinition(
+                OutputTypes.toSchema(engine, sql), List.of(), WriteMode.OVERWRITE, Optional.empty())
+            .parseSpec()
+            .schema());
   }
 
   List<EncodedFile> encodeFiles(String sql) {
@@ -35,7 +43,8 @@ final class OutputFixture implements AutoCloseable {
 
   List<EncodedFile> encodeFiles(String sql, PartitionSpec spec, long targetFileSizeBytes) {
     List<EncodedFile> files = new ArrayList<>();
-    ResultWriter.encodeResult(engine, sql, spec, targetFileSizeBytes, files::add);
+    ResultWriter.encodeResult(
+        engine, sql, new FileOptions(spec, targetFileSizeBytes, hasDeltaEncodings), files::add);
     return files;
   }
 

@@ -48,7 +48,7 @@ class OutputTypesTest {
       """)
   void mapsTypeWithoutLoss(String expression, String expectedType, String expectedValue) {
     String sql = "SELECT " + expression + " AS v";
-    assertThat(OutputTypes.toSchema(fixture.engine, sql).findType("v")).hasToString(expectedType);
+    assertThat(fixture.startSpec(sql).build().schema().findType("v")).hasToString(expectedType);
     fixture.assertSameRows(fixture.encodeFiles(sql), "SELECT " + expectedValue + " AS v");
   }
 
@@ -119,5 +119,53 @@ class OutputTypesTest {
       }
       fixture.assertSameRows(files, sql);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      (-5)::HUGEINT | (-5)::BIGINT
+      7::UBIGINT | 7::INT
+      -1.5 | (-1.5)::DECIMAL(9, 2)
+      1.500 | 1.5::DECIMAL(18, 2)
+      -12 | (-12)::DECIMAL(30, 2)
+      18446744073709551615::UBIGINT | 18446744073709551615::DECIMAL(30, 2)
+      -0.1 | -0.1::DOUBLE
+      -3 | (-3)::FLOAT
+      NULL | NULL::VARCHAR
+      NULL | NULL::STRUCT(a INT[])
+      [] | []::VARCHAR[]
+      MAP {} | MAP {}::MAP(VARCHAR, DATE)
+      [{'A': 1::HUGEINT}, {'A': NULL}] | [{'a': 1}, {'a': NULL}]
+      """)
+  void convertsValueToTheTableType(String expression, String expectedValue) {
+    String expectedSql = "SELECT " + expectedValue + " AS v";
+    fixture.assertSameRows(
+        fixture.encodeFiles(
+            "SELECT " + expression + " AS V", fixture.startSpec(expectedSql).build()),
+        expectedSql);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      9223372036854775808 | BIGINT
+      -2147483649 | INT
+      1.505 | DECIMAL(9, 2)
+      100.5 | DECIMAL(4, 2)
+      9007199254740993 | DOUBLE
+      """)
+  void refusesNumberThatTheTableTypeCannotStore(String value, String type) {
+    assertThatThrownBy(
+            () ->
+                fixture.encodeFiles(
+                    "SELECT " + value + " AS v",
+                    fixture.startSpec("SELECT NULL::" + type + " AS v").build()))
+        .hasMessageStartingWith("Column 'v' has the value " + value);
   }
 }

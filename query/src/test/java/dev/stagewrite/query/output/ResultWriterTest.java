@@ -68,8 +68,7 @@ class ResultWriterTest {
                 ResultWriter.encodeResult(
                     fixture.engine,
                     sql,
-                    fixture.startSpec(sql).build(),
-                    100_000,
+                    FileOptions.of(fixture.startSpec(sql).build(), 100_000),
                     file -> fixture.engine.cancel()))
         .isInstanceOf(StagewriteException.class);
   }
@@ -115,8 +114,8 @@ class ResultWriterTest {
             "Column 'id' is required",
             "'ab'::BLOB AS digest",
             "Column 'id' is required",
-            "1::BIGINT AS id",
-            "Column 'id' has type long",
+            "1::DOUBLE AS id",
+            "Column 'id' has type double",
             "[1] AS id",
             "Column 'id' has type list",
             "1 AS id, 2 AS extra",
@@ -212,8 +211,7 @@ class ResultWriterTest {
     ResultWriter.encodeResult(
         fixture.engine,
         sql,
-        fixture.startSpec(sql).bucket("v", 8).build(),
-        1 << 30,
+        FileOptions.of(fixture.startSpec(sql).bucket("v", 8).build(), 1 << 30),
         200_000,
         files::add);
     assertThat(files).hasSizeGreaterThan(16);
@@ -240,5 +238,22 @@ class ResultWriterTest {
           .hasMessageContaining("Column 'v'")
           .hasMessageContaining("overflows");
     }
+  }
+
+  @Test
+  void usesDeltaEncodingsOnlyOnRequest() {
+    assertThat(listEncodings()).containsExactly("PLAIN", "RLE", "RLE_DICTIONARY");
+    fixture.hasDeltaEncodings = true;
+    assertThat(listEncodings()).contains("DELTA_BINARY_PACKED", "DELTA_LENGTH_BYTE_ARRAY");
+  }
+
+  private List<String> listEncodings() {
+    String files =
+        fixture.saveFiles(
+            fixture.encodeFiles("SELECT i, i % 3 AS r, i::VARCHAR AS v FROM range(999) r(i)"));
+    return fixture.queryTexts(
+        "SELECT DISTINCT unnest(split(encodings, ', ')) FROM parquet_metadata("
+            + files
+            + ") ORDER BY 1");
   }
 }

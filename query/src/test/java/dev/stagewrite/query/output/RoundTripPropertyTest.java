@@ -69,6 +69,7 @@ class RoundTripPropertyTest {
             .collect(Collectors.joining(", "));
     String sql = "SELECT i, " + columns + " FROM range(" + rowCount + ") r(i)";
     try (OutputFixture fixture = new OutputFixture()) {
+      fixture.hasDeltaEncodings = seed % 2 == 0;
       PartitionSpec spec =
           (random.nextInt(3) == 0 ? fixture.startSpec(sql).bucket("i", 3) : fixture.startSpec(sql))
               .build();
