@@ -17,6 +17,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.output.FileOptions;
 import dev.stagewrite.query.output.ResultWriter;
 import dev.stagewrite.query.plan.QueryPlanner;
 import java.io.IOException;
@@ -166,8 +167,7 @@ public final class BatchCpuBenchmark implements Callable<Integer> {
     ResultWriter.encodeResult(
         engine,
         sql,
-        spec,
-        ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES,
+        FileOptions.of(spec, ResultWriter.DEFAULT_TARGET_FILE_SIZE_BYTES),
         file -> {
           rowCount.add(file.metrics().rowCount());
           sizeBytes.add(file.payload().getSizeBytes());

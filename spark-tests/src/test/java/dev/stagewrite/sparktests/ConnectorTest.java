@@ -267,7 +267,9 @@ final class ConnectorTest {
 
   @Test
   void doesNotRunTheQueryOfACommittedJobId() {
-    createWriter(createRows(0, 10), "append").option("job-id", "nightly").save(table.toString());
+    createWriter(createRows(0, 10).where("assert_true(id < 10) IS NULL"), "append")
+        .option("job-id", "nightly")
+        .save(table.toString());
     long fileCount = countFiles(table, ".*");
     Dataset<Row> failingRows =
         createRows(0, 10).where("assert_true(id < 0) IS NULL").repartition(3);
@@ -329,7 +331,7 @@ final class ConnectorTest {
         () ->
             Files.exists(table.resolve("paused"))
                 && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
-    createWriter(createRows(0, 30).repartition(3), "append")
+    createWriter(TaskFaults.addFault(createRows(0, 30), context -> {}).repartition(3), "append")
         .option("job-id", "nightly")
         .save(location);
     pausedRun.get();

@@ -9,7 +9,6 @@ import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static dev.stagewrite.sparktests.TestSessions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -130,29 +129,26 @@ final class ExecutorFaultTest {
   @Test
   void recoversFromAFetchFailureAfterADeterministicRepartition() {
     writeRows(addFetchFailure(functions.col("id"), "write"));
-    assertThat(countFiles(table.resolve("_jobs"), "0-[0-9a-f-]{36}-[1-9]")).isEqualTo(1);
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(1);
     assertAllRowsArePublished();
   }
 
   @Test
-  void publishesNoMixAfterAFetchFailureInARandomRepartition() {
-    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write")))
-        .hasMessageContaining("indeterminate output");
-    assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
-    writeRows(createRows().repartition(PARTITION_COUNT, createRandomKey()));
+  void repeatsTheWriteAfterAFetchFailureInARandomRepartition() {
+    writeRows(addFetchFailure(createRandomKey(), "write"));
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(2);
     assertAllRowsArePublished();
   }
 
   @Test
-  void refusesTwoStageAttemptsIfTheUserDisabledShuffleChecksums() {
+  void repeatsTheWriteIfTheUserDisabledShuffleChecksums() {
     spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", false);
     spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", false);
     // The control: under the same fault, Spark itself returns wrong rows.
     assertThat(collectSortedJson(addFetchFailure(createRandomKey(), "control")))
         .isNotEqualTo(collectSortedJson(createRows()));
-    assertThatThrownBy(() -> writeRows(addFetchFailure(createRandomKey(), "write")))
-        .hasStackTraceContaining("may have read two computations of shuffle");
-    assertThat(table.resolve("metadata/version-hint.text")).doesNotExist();
+    writeRows(addFetchFailure(createRandomKey(), "write"));
+    assertAllRowsArePublished();
   }
 
   /**

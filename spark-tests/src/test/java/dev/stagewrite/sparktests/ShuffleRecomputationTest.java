@@ -1,6 +1,7 @@
 package dev.stagewrite.sparktests;
 
 import static dev.stagewrite.sparktests.TaskFaults.addFault;
+import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.countFiles;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -53,15 +55,15 @@ final class ShuffleRecomputationTest {
   }
 
   @Test
-  void refusesPartialRerunOfTheWritingStage() {
-    assertRefused(addOutputLoss(shuffleWithoutChecksums(createChangingKey()), 0));
+  void repeatsPartialRerunOfTheWritingStage() {
+    assertPublished(addOutputLoss(shuffleWithoutChecksums(createChangingKey()), 0));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void refusesPartialRerunOfAnEarlierStage(boolean isAdaptive) {
+  void repeatsPartialRerunOfAnEarlierStage(boolean isAdaptive) {
     spark.conf().set("spark.sql.adaptive.enabled", isAdaptive);
-    assertRefused(
+    assertPublished(
         addOutputLoss(shuffleWithoutChecksums(createChangingKey()), 0).repartition(1, col("id")));
   }
 
@@ -73,16 +75,24 @@ final class ShuffleRecomputationTest {
         rows.join(broadcast(addOutputLoss(shuffleWithoutChecksums(createChangingKey()), 0)), "id"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"count(DISTINCT id) FROM ids", "id FROM ids ORDER BY id DESC LIMIT 1"})
-  void refusesPartialRerunInASubquery(String subquery) {
+  @Test
+  void refusesPartialRerunInASubquery() {
+    assertRefused(filterBySubquery("id FROM ids ORDER BY id DESC LIMIT 1"));
+  }
+
+  @Test
+  void repeatsPartialRerunOfASubqueryStage() {
+    assertPublished(filterBySubquery("count(DISTINCT id) FROM ids"));
+  }
+
+  private Dataset<Row> filterBySubquery(String subquery) {
     addOutputLoss(shuffleWithoutChecksums(createChangingKey()), 0).createOrReplaceTempView("ids");
-    assertRefused(rows.where("id <= (SELECT " + subquery + ")"));
+    return rows.where("id <= (SELECT " + subquery + ")");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void refusesCacheWithPartitionsOfTwoComputations(boolean hasChecksums) {
+  void recomputesCacheWithPartitionsOfTwoComputations(boolean hasChecksums) {
     spark
         .conf()
         .set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", hasChecksums);
@@ -92,7 +102,7 @@ final class ShuffleRecomputationTest {
     for (Object id : CollectionConverters.asJava(spark.sparkContext().getPersistentRDDs().keys())) {
       SparkEnv.get().blockManager().removeBlock(new RDDBlockId((Integer) id, 0), true);
     }
-    assertRefused(cached);
+    assertPublished(cached);
   }
 
   @ParameterizedTest
@@ -111,6 +121,39 @@ final class ShuffleRecomputationTest {
             WHERE ids.id < 5 AND facts.id <= (SELECT max(id) FROM ids)
               AND facts.id IN (SELECT id FROM ids LIMIT 2000) AND EXISTS (SELECT 1 FROM ids)
             """));
+  }
+
+  @Test
+  void refusesAfterFourInconsistentExecutions() {
+    int shuffleId = firstShuffleId;
+    assertRefused(
+        addFault(
+            shuffleWithoutChecksums(createChangingKey()),
+            context -> {
+              if (context.partitionId() == 0 && context.stageAttemptNumber() == 0) {
+                unregisterMapOutputs(shuffleId);
+              }
+            }));
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(4);
+  }
+
+  @Test
+  void publishesOneComputationOfACachedKey() {
+    Dataset<Row> cached = spark.range(0, 2000, 1, 2).withColumn("key", createChangingKey()).cache();
+    String marker = table.resolve("lost").toString();
+    assertPublished(
+        addFault(
+            cached.join(broadcast(cached.select("key")), "key"),
+            context -> {
+              if (claimMarker(marker)) {
+                for (Object id :
+                    CollectionConverters.asJava(
+                        SparkContext.getOrCreate().getPersistentRDDs().keys())) {
+                  SparkEnv.get().blockManager().removeBlock(new RDDBlockId((Integer) id, 1), true);
+                }
+              }
+            }));
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(2);
   }
 
   @Test
@@ -142,7 +185,7 @@ final class ShuffleRecomputationTest {
                 deleteShuffleFiles();
               }
             }));
-    assertThat(countFiles(table.resolve("_jobs"), "3-[0-9a-f-]{36}-[1-9]")).isPositive();
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(1);
   }
 
   /** {@code javaRDD} plans the shuffle before the connector enables checksums. */
@@ -159,10 +202,11 @@ final class ShuffleRecomputationTest {
   /** Loses the first shuffle's outputs once the task of {@code partitionIndex} has read them. */
   private Dataset<Row> addOutputLoss(Dataset<Row> shuffled, int partitionIndex) {
     int shuffleId = firstShuffleId;
+    String marker = table.resolve("lost").toString();
     return addFault(
         shuffled,
         context -> {
-          if (context.partitionId() == partitionIndex && context.stageAttemptNumber() == 0) {
+          if (context.partitionId() == partitionIndex && claimMarker(marker)) {
             unregisterMapOutputs(shuffleId);
           }
         });

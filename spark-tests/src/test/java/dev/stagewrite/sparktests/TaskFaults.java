@@ -13,7 +13,7 @@ import org.apache.spark.sql.Row;
 
 /** Injects faults into the tasks of a write stage. */
 final class TaskFaults {
-  /** Matches the name of a fragment record: batch index, write id and stage attempt. */
+  /** Matches the name of a fragment record: batch index, write id and task attempt id. */
   static final String RECORD_PATTERN = "\\d+-[0-9a-f-]{36}-\\d+";
 
   private TaskFaults() {}

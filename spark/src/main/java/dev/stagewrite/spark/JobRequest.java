@@ -1,8 +1,10 @@
 package dev.stagewrite.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.iceberg.Schema;
 import org.apache.spark.sql.types.StructType;
 
 /**
@@ -29,6 +32,7 @@ record JobRequest(
     WriteMode mode,
     StructType schema,
     Optional<TableHead> initialHead,
+    QuerySignature signature,
     List<String> scannedSnapshotIds) {
   /**
    * Returns a copy that knows the query's scans of the table. Throws CONFLICT if one of them is out
@@ -48,7 +52,7 @@ record JobRequest(
             getBaseVersion());
       }
     }
-    return new JobRequest(table, options, mode, schema, initialHead, snapshotIds);
+    return new JobRequest(table, options, mode, schema, initialHead, signature, snapshotIds);
   }
 
   /**
@@ -62,7 +66,36 @@ record JobRequest(
 
   TableDefinition assignDefinition(Optional<TableHead> head) {
     return SchemaAssigner.assignDefinition(
-        SparkTypes.toSchema(schema), options.partitionBy(), mode, head);
+        SparkTypes.toSchema(
+            schema, head.map(value -> value.metadata().schema()).orElseGet(Schema::new)),
+        options.partitionBy(),
+        mode,
+        head);
+  }
+
+  /**
+   * Refuses this write if the committed job ran another query. A job of release 0.1.0 has no
+   * signature, and cleanup deletes the plan of an expired version.
+   */
+  void checkCommittedQuery() {
+    JsonNode stored;
+    try {
+      stored = Job.load(table, options.jobId()).getPlan().producer().get("query");
+    } catch (StagewriteException e) {
+      if (e.getCode() == ErrorCode.OBJECT_CHANGED) {
+        return;
+      }
+      throw e;
+    }
+    List<String> differences =
+        stored == null
+            ? List.of()
+            : signature.listDifferences(Json.MAPPER.convertValue(stored, QuerySignature.class));
+    if (!differences.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' was already committed by another query: only one of the two uses %s. This write published nothing; give it its own job id",
+          options.jobId(), differences);
+    }
   }
 
   /**
@@ -86,14 +119,18 @@ record JobRequest(
             storedOptions,
             head ->
                 new JobDefinition(
-                    mode,
-                    assignDefinition(head),
-                    /* readsTable= */ options.baseVersion() != null
-                        || !scannedSnapshotIds.isEmpty(),
-                    /* isDeterministic= */ false,
-                    0,
-                    Json.MAPPER.createObjectNode().put("type", "spark"),
-                    Collections.nCopies(partitionCount, Map.of()),
-                    Map.of()));
+                        mode,
+                        assignDefinition(head),
+                        /* readsTable= */ options.baseVersion() != null
+                            || !scannedSnapshotIds.isEmpty(),
+                        /* isDeterministic= */ false,
+                        0,
+                        Json.MAPPER
+                            .createObjectNode()
+                            .put("type", "spark")
+                            .set("query", Json.MAPPER.valueToTree(signature)),
+                        Collections.nCopies(partitionCount, Map.of()),
+                        Map.of())
+                    .withProperties(options.tableProperties()));
   }
 }

@@ -11,7 +11,6 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.spark.task.TaskResult;
 import dev.stagewrite.spark.task.TaskWriterFactory;
 import java.util.Locale;
@@ -19,7 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -33,13 +32,14 @@ import org.slf4j.LoggerFactory;
  * The driver's side of one write. It is the only committer of its plan, and accepts for each
  * partition the generation of the task result that Spark accepted.
  *
- * <p>Spark keeps every task result until the commit, so a result holds only three integers. The
+ * <p>Spark keeps every task result until the commit, so a result holds only two integers. The
  * records are read from the store and encoded into manifests while the stage runs.
  */
 final class JobWrite implements BatchWrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobWrite.class);
   private static final int COLLECTOR_THREAD_COUNT = 64;
   private final JobRequest request;
+  private final CacheGuard caches;
   private final String jobId;
   private final String writeId = UUID.randomUUID().toString();
   private final ExecutorService collectorPool =
@@ -47,11 +47,12 @@ final class JobWrite implements BatchWrite {
           COLLECTOR_THREAD_COUNT, Parallelism.createThreadFactory("stagewrite-collector"));
   private volatile @Nullable RunningJob runningJob;
 
-  /** {@code stageAttempts} holds the accepted attempt of each partition. */
+  /** {@code taskIds} holds the accepted attempt of each partition. */
   private record RunningJob(
-      Job job, Committer committer, AtomicIntegerArray stageAttempts, ShuffleGraph shuffles) {}
+      Job job, Committer committer, AtomicLongArray taskIds, ShuffleGraph shuffles) {}
 
-  JobWrite(JobRequest request) {
+  JobWrite(JobRequest request, CacheGuard caches) {
+    this.caches = caches;
     this.request = request;
     this.jobId = request.options().jobId();
   }
@@ -67,13 +68,12 @@ final class JobWrite implements BatchWrite {
           jobId,
           Committer.getOutcome(jobId, openedJob.state()).version());
     }
-    AtomicIntegerArray stageAttempts = new AtomicIntegerArray(info.numPartitions());
+    AtomicLongArray taskIds = new AtomicLongArray(info.numPartitions());
     runningJob =
         new RunningJob(
             job,
-            new Committer(
-                job, index -> TaskResult.formatGeneration(writeId, stageAttempts.get(index))),
-            stageAttempts,
+            new Committer(job, index -> TaskResult.formatGeneration(writeId, taskIds.get(index))),
+            taskIds,
             new ShuffleGraph(RunningQuery.getPhysicalPlan()));
     LOGGER.info(
         "job={} table={} mode={} batchCount={} is open",
@@ -105,7 +105,7 @@ final class JobWrite implements BatchWrite {
   @Override
   public void onDataWriterCommit(WriterCommitMessage message) {
     TaskResult result = (TaskResult) message;
-    requireNonNull(runningJob).stageAttempts().set(result.batchIndex(), result.stageAttempt());
+    requireNonNull(runningJob).taskIds().set(result.getBatchIndex(), result.getTaskId());
     collectorPool.execute(() -> collectFragment(result));
   }
 
@@ -115,13 +115,13 @@ final class JobWrite implements BatchWrite {
       running
           .job()
           .findFragment(
-              result.batchIndex(), TaskResult.formatGeneration(writeId, result.stageAttempt()))
+              result.getBatchIndex(), TaskResult.formatGeneration(writeId, result.getTaskId()))
           .ifPresent(running.committer()::addFragment);
     } catch (RuntimeException e) {
       LOGGER.warn(
           "job={} batch={} was not collected; the commit reads it again: {}",
           jobId,
-          result.batchIndex(),
+          result.getBatchIndex(),
           StagewriteException.describeFailure(e));
     }
   }
@@ -129,16 +129,18 @@ final class JobWrite implements BatchWrite {
   @Override
   public void commit(WriterCommitMessage[] messages) {
     RunningJob running = requireNonNull(runningJob);
+    caches.checkCaches();
     ShuffleGuard.checkShuffles(
-        jobId,
         running.shuffles(),
         Stream.of(messages)
-            .mapToLong(message -> ((TaskResult) message).taskId())
+            .mapToLong(message -> ((TaskResult) message).getTaskId())
             .min()
             .orElseThrow());
     awaitCollection();
     try {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());
+      // Another driver may have committed the job meanwhile.
+      request.checkCommittedQuery();
       LOGGER.info(
           "job={} version={} rowCount={} fileCount={} is committed",
           jobId,
@@ -173,24 +175,10 @@ final class JobWrite implements BatchWrite {
     }
   }
 
-  /**
-   * Deletes nothing. A job with the user's id stays open for a rerun; any other is aborted, so that
-   * cleanup can reclaim its files.
-   */
+  /** Deletes nothing, and leaves the job open for another execution. */
   @Override
   public void abort(WriterCommitMessage[] messages) {
     collectorPool.shutdownNow();
-    if (request.options().isJobIdGenerated()) {
-      try {
-        new JobStateMachine(request.table(), jobId).abortJob("The Spark write failed");
-      } catch (StagewriteException e) {
-        // Thrown, it would replace the write's own failure.
-        LOGGER.warn(
-            "job={} was not aborted; cleanup aborts it after its deadline: {}",
-            jobId,
-            e.getMessage());
-      }
-    }
   }
 
   @Override

@@ -2,8 +2,6 @@ package dev.stagewrite.spark;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.spark.ShuffleGraph.Readers;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -17,8 +15,6 @@ import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.sql.internal.SQLConf;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import scala.Option;
 
 /**
@@ -30,7 +26,7 @@ import scala.Option;
  * was written after its first reader started. See journal/spark-connector.md.
  */
 final class ShuffleGuard {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ShuffleGuard.class);
+
   private static final List<String> CHECKSUM_SETTINGS =
       List.of(
           "spark.sql.shuffle.orderIndependentChecksum.enabled",
@@ -53,16 +49,11 @@ final class ShuffleGuard {
 
   private ShuffleGuard() {}
 
-  /**
-   * Turns on each checksum setting that the user has not set. It stays on, because concurrent
-   * writes share the session.
-   */
+  /** Turns on each checksum setting that the user has not set. */
   static void enableChecksums(SQLConf configuration) {
     for (String setting : CHECKSUM_SETTINGS) {
       if (!configuration.contains(setting)) {
-        LOGGER.info(
-            "Setting {}=true in this session, so that a recomputed shuffle cannot lose or duplicate rows",
-            setting);
+
         configuration.setConfString(setting, "true");
       }
     }
@@ -73,19 +64,18 @@ final class ShuffleGuard {
    *
    * @param firstWriteTaskId the lowest id of a task whose result Spark accepted
    */
-  static void checkShuffles(String jobId, ShuffleGraph graph, long firstWriteTaskId) {
+  static void checkShuffles(ShuffleGraph graph, long firstWriteTaskId) {
     graph
         .getReadersByShuffle()
         .forEach(
             (shuffle, readers) -> {
               if (!hasConsistentReaders(shuffle, readers, firstWriteTaskId)) {
-                throw StagewriteException.of(
-                    ErrorCode.FAILURE,
-                    "Job '%s' may have read two computations of shuffle %d (%s), which may overlap or omit rows. Nothing was published. Unpersist cached inputs, build the DataFrame again and repeat the write. To let Spark verify recomputed shuffles, set %s to true when the session starts; it never verifies a shuffle of the RDD API",
-                    jobId,
-                    shuffle.shuffleId(),
-                    shuffle.rdd().getCreationSite(),
-                    CHECKSUM_SETTINGS);
+                throw new InconsistentInputException(
+                    "shuffle "
+                        + shuffle.shuffleId()
+                        + " ("
+                        + shuffle.rdd().getCreationSite()
+                        + ")");
               }
             });
   }

@@ -1,6 +1,7 @@
 package dev.stagewrite.spark;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.SchemaAssigner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
@@ -38,14 +40,21 @@ final class SparkTypes {
           Map.entry(DataTypes.TimestampNTZType, Types.TimestampType.withoutZone()));
   private int lastFieldId;
 
-  private SparkTypes() {}
+  private final Schema tableSchema;
 
-  /** Returns the Iceberg columns of a Spark schema, all optional and with provisional field ids. */
-  static Schema toSchema(StructType schema) {
+  private SparkTypes(Schema tableSchema) {
+    this.tableSchema = tableSchema;
+  }
+
+  /**
+   * Returns the Iceberg columns of a Spark schema, all optional and with provisional field ids. An
+   * untyped NULL is accepted only where {@code tableSchema} has a type for it.
+   */
+  static Schema toSchema(StructType schema, Schema tableSchema) {
     if (schema.isEmpty()) {
       throw StagewriteException.ofInvalidInput("The DataFrame has no columns");
     }
-    return new Schema(new SparkTypes().convertFields(schema, ""));
+    return new Schema(new SparkTypes(tableSchema).convertFields(schema, ""));
   }
 
   private List<Types.NestedField> convertFields(StructType struct, String prefix) {
@@ -69,6 +78,14 @@ final class SparkTypes {
   }
 
   private Type convertType(DataType type, String path) {
+    if (type instanceof NullType && tableSchema.caseInsensitiveFindField(path) != null) {
+      return Types.UnknownType.get();
+    }
+    if (type instanceof MapType map
+        && map.keyType() instanceof NullType
+        && tableSchema.caseInsensitiveFindField(path) != null) {
+      return SchemaAssigner.createUntypedMap(allocateFieldId(), allocateFieldId());
+    }
     if (type instanceof StringType string && string.isUTF8BinaryCollation()) {
       return Types.StringType.get();
     }

@@ -1,8 +1,8 @@
 package dev.stagewrite.spark;
 
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.expressions.Transform;
-import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.V1Write;
@@ -23,15 +26,13 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.InsertableRelation;
 import org.apache.spark.sql.types.StructType;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The target of one {@code save} call. It reads the table and the job's state before Spark runs any
  * stage of the query.
  */
 final class TargetTable implements SupportsWrite {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TargetTable.class);
+
   private final StructType schema;
   private final Transform[] partitioning;
   private final WriteOptions options;
@@ -66,20 +67,14 @@ final class TargetTable implements SupportsWrite {
     return partitioning.clone();
   }
 
-  /**
-   * A V1 write is the only kind for which Spark does not run the query, as an ended job requires.
-   */
+  /** Only a V1 write leaves it to the connector how often the query runs, if at all. */
   @Override
   public Set<TableCapability> capabilities() {
-    Set<TableCapability> capabilities =
-        EnumSet.of(
-            TableCapability.BATCH_WRITE,
-            TableCapability.TRUNCATE,
-            TableCapability.ACCEPT_ANY_SCHEMA);
-    if (hasJobEnded) {
-      capabilities.add(TableCapability.V1_BATCH_WRITE);
-    }
-    return capabilities;
+    return EnumSet.of(
+        TableCapability.BATCH_WRITE,
+        TableCapability.V1_BATCH_WRITE,
+        TableCapability.TRUNCATE,
+        TableCapability.ACCEPT_ANY_SCHEMA);
   }
 
   @Override
@@ -95,7 +90,12 @@ final class TargetTable implements SupportsWrite {
 
       @Override
       public Write build() {
-        return createWrite(new JobRequest(table, options, mode, info.schema(), head, List.of()));
+        return new V1Write() {
+          @Override
+          public InsertableRelation toInsertableRelation() {
+            return (rows, overwrite) -> writeRows(rows, mode);
+          }
+        };
       }
     };
   }
@@ -114,34 +114,43 @@ final class TargetTable implements SupportsWrite {
     boolean isPartitioned =
         !options.partitionBy().isEmpty()
             || head.filter(value -> value.metadata().spec().isPartitioned()).isPresent();
+    if (isDynamic && !isPartitioned && head.filter(TargetTable::hasRows).isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "A dynamic overwrite would replace every row of table %s, which is not partitioned. To replace them, set partitionOverwriteMode=static",
+          table.getLocation());
+    }
     return isDynamic && isPartitioned ? WriteMode.OVERWRITE_PARTITIONS : WriteMode.OVERWRITE;
   }
 
-  private Write createWrite(JobRequest request) {
-    if (request.mode() == WriteMode.APPEND && options.isJobIdGenerated()) {
+  private static boolean hasRows(TableHead head) {
+    return !"0"
+        .equals(
+            head.metadata().currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP));
+  }
+
+  private void writeRows(Dataset<Row> rows, WriteMode mode) {
+    if (mode == WriteMode.APPEND && options.isJobIdGenerated()) {
       throw StagewriteException.ofInvalidInput(
           "Mode 'append' requires the option 'job-id', so that a retry cannot double the rows. Give each logical append its own id, such as nightly-2027-01-07, and a retry the same id");
     }
+    JobRequest request =
+        new JobRequest(
+            table,
+            options,
+            mode,
+            rows.schema(),
+            head,
+            QuerySignature.of(rows.queryExecution().analyzed()),
+            List.of());
     if (hasJobEnded) {
-      return new V1Write() {
-        @Override
-        public InsertableRelation toInsertableRelation() {
-          return (data, overwrite) ->
-              LOGGER.warn(
-                  "job={} was already committed as version {}; nothing is written",
-                  options.jobId(),
-                  Committer.getOutcome(options.jobId(), request.openJob(1).state()).version());
-        }
-      };
+      new QueryWriter(request, rows).skipWrite();
+      return;
     }
     // Refuses invalid columns and partition fields before the query's shuffle stages run.
-    request.assignDefinition(head);
-    return new Write() {
-      @Override
-      public BatchWrite toBatch() {
-        ShuffleGuard.enableChecksums(SQLConf.get());
-        return new JobWrite(request.withScans(RunningQuery.listSnapshotIds(options.location())));
-      }
-    };
+    SchemaAssigner.checkTimeZone(
+        request.assignDefinition(head),
+        mode,
+        DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone()));
+    new QueryWriter(request, rows).writeRows();
   }
 }

@@ -2,6 +2,7 @@ package dev.stagewrite.spark;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.spark.task.StoreSettings;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.expressions.Transform;
@@ -31,6 +33,7 @@ record WriteOptions(
     @Nullable Long baseVersion,
     @Nullable Boolean isDynamicOverwrite,
     long targetFileSizeBytes,
+    Map<String, String> tableProperties,
     StoreSettings store) {
   private static final String PATH = "path";
   private static final String JOB_ID = "job-id";
@@ -38,6 +41,7 @@ record WriteOptions(
   private static final String BASE_VERSION = "base-version";
   private static final String OVERWRITE_MODE = "partitionOverwriteMode";
   private static final String TARGET_FILE_SIZE = "target-file-size-bytes";
+  private static final String PROPERTY_PREFIX = "property.";
   private static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 128 << 20;
 
   /** Refuses an unknown option, since a misspelled job id would silently lose idempotence. */
@@ -46,12 +50,16 @@ record WriteOptions(
     Collections.addAll(
         knownNames, PATH, JOB_ID, PARTITION_BY, BASE_VERSION, OVERWRITE_MODE, TARGET_FILE_SIZE);
     knownNames.addAll(StoreSettings.VARIABLE_BY_OPTION.keySet());
+    Map<String, String> tableProperties = new TreeMap<>();
     for (String name : properties.keySet()) {
-      if (!knownNames.contains(name)) {
+      if (name.startsWith(PROPERTY_PREFIX)) {
+        tableProperties.put(name.substring(PROPERTY_PREFIX.length()), properties.get(name));
+      } else if (!knownNames.contains(name)) {
         throw StagewriteException.ofInvalidInput(
             "Option '%s' is unknown; expected one of %s", name, knownNames);
       }
     }
+    TableProperties.checkChanges(tableProperties);
     Map<String, String> options = new CaseInsensitiveStringMap(properties);
     String path = options.get(PATH);
     if (path == null) {
@@ -68,6 +76,7 @@ record WriteOptions(
         parseOverwriteMode(options.get(OVERWRITE_MODE)),
         Objects.requireNonNullElse(
             parseNumber(options, TARGET_FILE_SIZE, 1), DEFAULT_TARGET_FILE_SIZE_BYTES),
+        tableProperties,
         StoreSettings.fromOptions(options, System.getenv()));
   }
 

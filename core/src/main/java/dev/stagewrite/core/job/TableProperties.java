@@ -58,6 +58,7 @@ public final class TableProperties {
   public static Map<String, String> getWriterProperties(JobPlan plan) {
     Map<String, String> properties = new TreeMap<>(plan.definition().writerProperties());
 
+    properties.putAll(selectWriterProperties(plan.properties()));
     return properties;
   }
 }

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A growing byte array with little-endian writes. It keeps padding after its end, so callers may
  * read and write whole words.
  */
-public final class ByteSink {
+final class ByteSink {
   private static final int PADDING_BYTES = 16;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -17,28 +17,28 @@ public final class ByteSink {
   private byte[] bytes = new byte[PADDING_BYTES];
   private int size;
 
-  public static long getLong(byte[] bytes, int offset) {
+  static long getLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
   }
 
-  public static void setLong(byte[] bytes, int offset, long value) {
+  static void setLong(byte[] bytes, int offset, long value) {
     LONGS.set(bytes, offset, value);
   }
 
-  public byte[] getBytes() {
+  byte[] getBytes() {
     return bytes;
   }
 
-  public int getSize() {
+  int getSize() {
     return size;
   }
 
-  public void setSize(int size) {
+  void setSize(int size) {
     this.size = size;
   }
 
   /** Returns the array, with room for {@code length} more bytes. */
-  public byte[] reserveBytes(int length) {
+  byte[] reserveBytes(int length) {
     int capacity = Math.addExact(size + PADDING_BYTES, length);
     if (capacity > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
@@ -47,17 +47,17 @@ public final class ByteSink {
   }
 
   /** Appends the low {@code length} bytes of {@code value}. */
-  public void writeNumber(long value, int length) {
+  void writeNumber(long value, int length) {
     setLong(reserveBytes(length), size, value);
     size += length;
   }
 
-  public void writeBytes(byte[] source, int offset, int length) {
+  void writeBytes(byte[] source, int offset, int length) {
     System.arraycopy(source, offset, reserveBytes(length), size, length);
     size += length;
   }
 
-  public void writeVarint(long value) {
+  void writeVarint(long value) {
     byte[] target = reserveBytes(10);
     long remaining = value;
     for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
@@ -66,7 +66,7 @@ public final class ByteSink {
     target[size++] = (byte) remaining;
   }
 
-  public void writeZigZagVarint(long value) {
+  void writeZigZagVarint(long value) {
     writeVarint(value << 1 ^ value >> 63);
   }
 }

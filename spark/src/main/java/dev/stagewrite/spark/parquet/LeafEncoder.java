@@ -1,8 +1,11 @@
 package dev.stagewrite.spark.parquet;
 
 import dev.stagewrite.core.StagewriteException;
+import java.math.BigDecimal;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DecimalUtil;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -13,6 +16,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.IntegerType;
+import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.ShortType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.unsafe.Platform;
@@ -57,10 +61,20 @@ final class LeafEncoder {
   }
 
   /**
-   * Returns the encoder for values of {@code type}, which may be narrower than the column in an
+   * Returns the encoder for values of {@code type}, which may differ from {@code columnType} in an
    * append.
    */
-  RowEncoder.ValueEncoder createEncoder(DataType type) {
+  RowEncoder.ValueEncoder createEncoder(DataType type, Type columnType) {
+    if (SparkValues.needsConversion(type, columnType, columnName)) {
+      return (parent, ordinal, repetition) ->
+          encodeNumber(
+              SparkValues.convertNumber(parent.get(ordinal, type), columnType, columnName),
+              columnType,
+              repetition);
+    }
+    if (type instanceof NullType) {
+      return (parent, ordinal, repetition) -> {};
+    }
     if (type instanceof DecimalType decimal) {
       return createDecimalEncoder(decimal.precision(), decimal.scale());
     }
@@ -90,11 +104,7 @@ final class LeafEncoder {
           (parent, ordinal, repetition) ->
               writer.startValue(repetition).appendLong(parent.getLong(ordinal));
       case DOUBLE ->
-          (parent, ordinal, repetition) -> {
-            double value = parent.getDouble(ordinal);
-            updateBounds(value);
-            writer.startValue(repetition).appendLong(Double.doubleToLongBits(value));
-          };
+          (parent, ordinal, repetition) -> encodeDouble(parent.getDouble(ordinal), repetition);
       case BINARY ->
           (parent, ordinal, repetition) -> {
             byte[] value = parent.getBinary(ordinal);
@@ -111,6 +121,32 @@ final class LeafEncoder {
                   + " cannot be encoded as "
                   + physicalType);
     };
+  }
+
+  private void encodeNumber(Number value, Type columnType, int repetitionLevel) {
+    Number stored = value instanceof BigDecimal decimal ? decimal.unscaledValue() : value;
+    switch (physicalType) {
+      case INT32 -> writer.startValue(repetitionLevel).appendInteger(stored.intValue());
+      case INT64 -> writer.startValue(repetitionLevel).appendLong(stored.longValue());
+      case FLOAT -> encodeFloat(value.floatValue(), repetitionLevel);
+      case DOUBLE -> encodeDouble(value.doubleValue(), repetitionLevel);
+      default -> {
+        Types.DecimalType decimal = (Types.DecimalType) columnType;
+        writer
+            .startValue(repetitionLevel)
+            .appendFixedBytes(
+                DecimalUtil.toReusedFixLengthBytes(
+                    decimal.precision(),
+                    decimal.scale(),
+                    (BigDecimal) value,
+                    new byte[descriptor.getPrimitiveType().getTypeLength()]));
+      }
+    }
+  }
+
+  private void encodeDouble(double value, int repetitionLevel) {
+    updateBounds(value);
+    writer.startValue(repetitionLevel).appendLong(Double.doubleToLongBits(value));
   }
 
   private void encodeInteger(int value, int repetitionLevel) {
@@ -178,7 +214,6 @@ final class LeafEncoder {
     }
   }
 
-  /** {@code Math.min} and {@code Math.max} order -0.0 before 0.0, as Iceberg does. */
   private void updateBounds(double value) {
     if (Double.isNaN(value)) {
       nanCount++;
@@ -201,10 +236,13 @@ final class LeafEncoder {
     if (numberCount == 0 || nanCount > 0) {
       return Stream.of(new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount));
     }
+    // Iceberg orders -0.0 before 0.0, but SQL filters treat them as equal.
+    double lowerBound = minimum == 0 ? -0.0 : minimum;
+    double upperBound = maximum == 0 ? 0.0 : maximum;
     return Stream.of(
         physicalType == PrimitiveTypeName.FLOAT
             ? new FieldMetrics<>(
-                fieldId, valueCount, nullCount, nanCount, (float) minimum, (float) maximum)
-            : new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount, minimum, maximum));
+                fieldId, valueCount, nullCount, nanCount, (float) lowerBound, (float) upperBound)
+            : new FieldMetrics<>(fieldId, valueCount, nullCount, nanCount, lowerBound, upperBound));
   }
 }

@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StructType;
 
 /** Splits Spark rows into Parquet columns with repetition and definition levels, without boxing. */
@@ -65,7 +66,7 @@ final class RowEncoder {
     int[] ordinals = new int[fields.length];
     for (int index = 0; index < fields.length; index++) {
       Types.NestedField field = struct.fields().get(index);
-      ordinals[index] = sparkType.fieldIndex(field.name());
+      ordinals[index] = SparkValues.findOrdinal(sparkType, field.name());
       fields[index] =
           createField(
               field, sparkType.fields()[ordinals[index]].dataType(), definitionLevel, depth);
@@ -83,7 +84,15 @@ final class RowEncoder {
     int firstLeafIndex = leaves.size();
     int level = parentLevel + (field.isOptional() ? 1 : 0);
     ValueEncoder encoder;
-    if (sparkType instanceof StructType struct) {
+    if (sparkType instanceof NullType && field.type().isNestedType()) {
+      // Only registers the leaves, since no value is ever present.
+      field
+          .type()
+          .asNestedType()
+          .fields()
+          .forEach(child -> createField(child, sparkType, level, depth));
+      encoder = (parent, ordinal, repetitionLevel) -> {};
+    } else if (sparkType instanceof StructType struct) {
       FieldsEncoder fields = createFieldsEncoder(field.type().asStructType(), struct, level, depth);
       int fieldCount = struct.size();
       encoder =
@@ -116,7 +125,7 @@ final class RowEncoder {
               schema.findColumnName(field.fieldId()),
               descriptors.get(firstLeafIndex));
       leaves.add(leaf);
-      encoder = leaf.createEncoder(sparkType);
+      encoder = leaf.createEncoder(sparkType, field.type());
     }
     return new Field(
         encoder, List.copyOf(leaves.subList(firstLeafIndex, leaves.size())), parentLevel);

@@ -1,5 +1,6 @@
 package dev.stagewrite.spark.task;
 
+import dev.stagewrite.spark.parquet.SparkValues;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.iceberg.StructLike;
@@ -21,7 +22,10 @@ final class RowStruct implements StructLike {
   RowStruct(Types.StructType type, StructType sparkType) {
     this.fields = type.fields();
     this.sparkType = sparkType;
-    this.ordinals = fields.stream().mapToInt(field -> sparkType.fieldIndex(field.name())).toArray();
+    this.ordinals =
+        fields.stream()
+            .mapToInt(field -> SparkValues.findOrdinal(sparkType, field.name()))
+            .toArray();
   }
 
   RowStruct wrapRow(InternalRow newRow) {
@@ -43,6 +47,10 @@ final class RowStruct implements StructLike {
     DataType valueType = sparkType.fields()[ordinal].dataType();
     Type type = fields.get(index).type();
     Object value = row.get(ordinal, valueType);
+    String name = fields.get(index).name();
+    if (SparkValues.needsConversion(valueType, type, name)) {
+      return javaClass.cast(SparkValues.convertNumber(value, type, name));
+    }
     return javaClass.cast(
         switch (type.typeId()) {
           case INTEGER -> Integer.valueOf(((Number) value).intValue());

@@ -2,11 +2,30 @@ package dev.stagewrite.spark.task;
 
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 
-/** Tells the driver that a batch is staged under the generation of {@code stageAttempt}. */
-public record TaskResult(int batchIndex, long taskId, int stageAttempt)
-    implements WriterCommitMessage {
-  /** Returns the generation within which all attempts of a partition have the same input. */
-  public static String formatGeneration(String writeId, int stageAttempt) {
-    return writeId + "-" + stageAttempt;
+/**
+ * Tells the driver which task attempt staged a batch. Not a record, which Spark's Kryo serializer
+ * cannot read.
+ */
+public final class TaskResult implements WriterCommitMessage {
+  private static final long serialVersionUID = 1L;
+  private final int batchIndex;
+  private final long taskId;
+
+  TaskResult(int batchIndex, long taskId) {
+    this.batchIndex = batchIndex;
+    this.taskId = taskId;
+  }
+
+  /** Returns a generation that no other attempt has, since a killed one may stage too few rows. */
+  public static String formatGeneration(String writeId, long taskId) {
+    return writeId + "-" + taskId;
+  }
+
+  public int getBatchIndex() {
+    return batchIndex;
+  }
+
+  public long getTaskId() {
+    return taskId;
   }
 }

@@ -39,7 +39,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private static final int DIRECT_PARTITION_LIMIT = 16;
   private static final int SIZE_CHECK_INTERVAL_ROWS = 128;
   private final Attempt attempt;
-  private final int stageAttempt;
+
   private final PartitionSpec spec;
   private final StructType schema;
   private final long targetFileSizeBytes;
@@ -67,14 +67,10 @@ final class TaskWriter implements DataWriter<InternalRow> {
     }
   }
 
-  TaskWriter(
-      Attempt attempt,
-      int stageAttempt,
-      PartitionSpec spec,
-      StructType schema,
-      long targetFileSizeBytes) {
+  TaskWriter(Attempt attempt, PartitionSpec spec, StructType schema, long targetFileSizeBytes) {
+
     this.attempt = attempt;
-    this.stageAttempt = stageAttempt;
+
     this.spec = spec;
     this.schema = schema;
     this.targetFileSizeBytes = targetFileSizeBytes;
@@ -174,14 +170,14 @@ final class TaskWriter implements DataWriter<InternalRow> {
           });
     }
     uploadOpenFiles();
-    // The result is the same whether this attempt or an earlier one of its generation won.
+
     attempt.stageFragment();
     TaskContext.get().taskMetrics().outputMetrics().setRecordsWritten(rowCount);
     TaskContext.get().taskMetrics().outputMetrics().setBytesWritten(sizeBytes);
-    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().taskAttemptId(), stageAttempt);
+    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().taskAttemptId());
   }
 
-  /** Deletes nothing from the store: this attempt's record may have won. */
+  /** Deletes nothing from the store: cleanup reclaims the files of unpublished attempts. */
   @Override
   public void abort() {}
 

@@ -13,7 +13,6 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
-import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -24,7 +23,7 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param stateJson the job's state when this driver opened it; a later driver may replace the
  *     stored state's plan
- * @param writeId unique to one {@code save} call
+ * @param writeId unique to one execution of the query
  */
 public record TaskWriterFactory(
     StoreSettings store,
@@ -41,10 +40,9 @@ public record TaskWriterFactory(
   @Override
   public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
     Job job = requireNonNull(JOB_BY_WRITE_ID.get(writeId, key -> loadJob()));
-    int stageAttempt = TaskContext.get().stageAttemptNumber();
-    Attempt attempt =
-        job.startAttempt(partitionId, TaskResult.formatGeneration(writeId, stageAttempt));
-    return new TaskWriter(attempt, stageAttempt, job.getSpec(), schema, targetFileSizeBytes);
+
+    Attempt attempt = job.startAttempt(partitionId, TaskResult.formatGeneration(writeId, taskId));
+    return new TaskWriter(attempt, job.getSpec(), schema, targetFileSizeBytes);
   }
 
   private Job loadJob() {

@@ -1,0 +1,172 @@
+package dev.stagewrite.sparktests;
+
+import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
+import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.readTable;
+import static dev.stagewrite.sparktests.TestSessions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Observation;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which writes are published, skipped or refused. The session serializes with Kryo. */
+final class WriteRulesTest {
+  private static SparkSession rootSession;
+  private final SparkSession spark = rootSession.newSession();
+  @TempDir private Path table;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startSession(@TempDir Path directory) {
+    rootSession =
+        configureSession("local[2,2]", directory)
+            .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
+            .getOrCreate();
+  }
+
+  @AfterAll
+  static void stopSession() {
+    rootSession.stop();
+  }
+
+  @Test
+  void publishesTheRetryOfAKilledAttempt() {
+    MapPartitionsFunction<Long, Long> endWhenKilled =
+        input -> {
+          TaskContext context = TaskContext.get();
+          if (context.attemptNumber() > 0) {
+            return input;
+          }
+          SparkContext.getOrCreate().killTaskAttempt(context.taskAttemptId(), false, "preempted");
+          waitUntil(context::isInterrupted);
+          return Collections.emptyIterator();
+        };
+    appendRows(spark.range(0, 10, 1, 1).mapPartitions(endWhenKilled, Encoders.LONG()).toDF(), "a");
+    assertThat(readTable(spark, table).count()).isEqualTo(10);
+  }
+
+  @Test
+  void appendsOtherCaseUntypedNullsAndNumbersThatFit() {
+    createWriter(
+            spark.sql(
+                "SELECT 1 AS id, 'a' AS note, array(named_struct('x', 1)) AS tags, map('k', 1) AS pairs, named_struct('y', 1.25::DECIMAL(30, 2)) AS price, 1.5F AS ratio"),
+            "append")
+        .partitionBy("id")
+        .save(table.toString());
+    String sql =
+        " AS ID, NULL AS note, array() AS tags, map() AS pairs, named_struct('Y', -2.5) AS price, 3 AS ratio";
+    appendRows(spark.sql("SELECT 2.0" + sql), "b");
+    assertThatThrownBy(() -> appendRows(spark.sql("SELECT 2.5" + sql), "c"))
+        .hasStackTraceContaining("Column 'id' has the value 2.5");
+    assertThat(collectSortedJson(readTable(spark, table).where("id = 2")))
+        .containsExactly(
+            "{\"id\":2,\"tags\":[],\"pairs\":{},\"price\":{\"y\":-2.50},\"ratio\":3.0}");
+  }
+
+  @Test
+  void findsNegativeZeroByAFilterOnZero() {
+    appendRows(spark.range(0, 3, 1, 1).selectExpr("-0.1d * id AS discount"), "a");
+    assertThat(readTable(spark, table).where("discount = 0").collectAsList()).hasSize(1);
+  }
+
+  @Test
+  void refusesDynamicOverwritesThatWouldRemoveOrKeepWrongRows() {
+    Dataset<Row> rows = spark.range(3).selectExpr("id", "timestamp_seconds(id) AS time");
+    spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+    spark.conf().set("spark.sql.session.timeZone", "Asia/Singapore");
+    assertThatThrownBy(
+            () ->
+                createWriter(rows, "overwrite")
+                    .option("partition-by", "day(time)")
+                    .save(table.toString()))
+        .hasMessageContaining("adjacent local day");
+    assertThatThrownBy(
+            () ->
+                createWriter(rows, "overwrite")
+                    .option("partition-by", "bucket(2, id)")
+                    .save(table.toString()))
+        .hasMessageContaining("would keep its old rows");
+    createWriter(rows, "overwrite").save(table.toString());
+    assertThatThrownBy(() -> createWriter(rows.limit(1), "overwrite").save(table.toString()))
+        .hasMessageContaining("would replace every row");
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesAnotherQueryUnderACommittedJobId() {
+    List.of("a", "b").forEach(name -> spark.range(3).write().parquet(directory + "/" + name));
+    Dataset<Row> rows = spark.read().parquet(directory + "/a");
+    appendRows(rows.where("id < 100"), "nightly");
+    appendRows(rows.where("id < 101").repartition(2), "nightly");
+    for (Dataset<Row> other :
+        List.of(
+            rows,
+            rows.where("id > 100"),
+            spark.read().parquet(directory + "/b").where("id < 100"))) {
+      assertThatThrownBy(() -> appendRows(other, "nightly"))
+          .hasMessageContaining("committed by another query");
+    }
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
+  void leavesSessionSettingsUnchangedAndReportsObservations() throws InterruptedException {
+    Object settings = spark.conf().getAll();
+    Observation observation = new Observation();
+    appendRows(
+        spark.range(3).toDF().observe(observation, functions.expr("count(*) AS row_count")), "a");
+    assertThat((Object) spark.conf().getAll()).isEqualTo(settings);
+    assertThat(observation.getAsJava()).containsEntry("row_count", 3L);
+  }
+
+  @Test
+  void replaysACommittedMicroBatchOfAStatefulStream() throws Exception {
+    spark.range(10).write().parquet(directory + "/input");
+    assertThatThrownBy(() -> runStream(true)).hasStackTraceContaining("Failed after the commit");
+    runStream(false);
+    assertThat(readTable(spark, table).count()).isEqualTo(10);
+  }
+
+  private void runStream(boolean isFailing) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> writer =
+        (rows, batchId) -> {
+          appendRows(rows, "stream-" + batchId);
+          if (isFailing) {
+            throw new IllegalStateException("Failed after the commit");
+          }
+        };
+    spark
+        .readStream()
+        .schema("id long")
+        .parquet(directory + "/input")
+        .dropDuplicates("id")
+        .writeStream()
+        .foreachBatch(writer)
+        .option("checkpointLocation", directory + "/checkpoint")
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+
+  private void appendRows(Dataset<Row> rows, String jobId) {
+    createWriter(rows, "append").option("job-id", jobId).save(table.toString());
+  }
+}

@@ -1,0 +1,53 @@
+package dev.stagewrite.spark;
+
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructType;
+
+/** The target of one execution of a write's query. */
+final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
+  private final JobRequest request;
+  private final CacheGuard caches;
+
+  ExecutionTable(JobRequest request, CacheGuard caches) {
+    this.request = request;
+    this.caches = caches;
+  }
+
+  @Override
+  public String name() {
+    return request.options().location().uri();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Spark 4.1 still declares it abstract.
+  public StructType schema() {
+    return request.schema();
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_WRITE, TableCapability.ACCEPT_ANY_SCHEMA);
+  }
+
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    return this;
+  }
+
+  @Override
+  public Write build() {
+    return this;
+  }
+
+  @Override
+  public BatchWrite toBatch() {
+    return new JobWrite(
+        request.withScans(RunningQuery.listSnapshotIds(request.options().location())), caches);
+  }
+}

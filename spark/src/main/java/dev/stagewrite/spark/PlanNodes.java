@@ -1,0 +1,59 @@
+package dev.stagewrite.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.ExternalRDD;
+import org.apache.spark.sql.execution.LogicalRDD;
+
+/** Traversals of a logical plan. */
+final class PlanNodes {
+  private PlanNodes() {}
+
+  /** Returns every operator, including those of subqueries. */
+  static Stream<LogicalPlan> listOperators(LogicalPlan plan) {
+    return Stream.concat(
+        Stream.of(plan),
+        Stream.concat(asJava(plan.children()).stream(), asJava(plan.subqueries()).stream())
+            .flatMap(PlanNodes::listOperators));
+  }
+
+  /** Returns the expressions of one operator, with all of their subexpressions. */
+  static Stream<Expression> listExpressions(LogicalPlan operator) {
+    return asJava(operator.expressions()).stream().flatMap(PlanNodes::listSubexpressions);
+  }
+
+  private static Stream<Expression> listSubexpressions(Expression expression) {
+    return Stream.concat(
+        Stream.of(expression),
+        asJava(expression.children()).stream().flatMap(PlanNodes::listSubexpressions));
+  }
+
+  /** Returns the RDDs that the plan scans, and the parents of each that {@code isFollowed}. */
+  static Set<RDD<?>> listInputRdds(LogicalPlan plan, Predicate<RDD<?>> isFollowed) {
+    Deque<RDD<?>> pending = new ArrayDeque<>();
+    for (LogicalPlan operator : listOperators(plan).toList()) {
+      if (operator instanceof LogicalRDD scan) {
+        pending.push(scan.rdd());
+      } else if (operator instanceof ExternalRDD<?> scan) {
+        pending.push(scan.rdd());
+      }
+    }
+    Set<RDD<?>> visited = new LinkedHashSet<>();
+    while (!pending.isEmpty()) {
+      RDD<?> rdd = pending.pop();
+      if (visited.add(rdd) && isFollowed.test(rdd)) {
+        asJava(rdd.dependencies()).forEach(dependency -> pending.push(dependency.rdd()));
+      }
+    }
+    return visited;
+  }
+}
