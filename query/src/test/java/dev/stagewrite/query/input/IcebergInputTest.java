@@ -188,4 +188,19 @@ class IcebergInputTest extends IcebergTestBase {
     assertThat(readRows(createFilter("x", "GT", "1970-06-01 00:00:00")))
         .containsExactly("1971-01-01 00:00:00");
   }
+
+  @Test
+  void readsOldestAppendFirst() throws IOException {
+    for (int formatVersion : List.of(1, 2)) {
+      createTable(
+          PartitionSpec.builderFor(createSchema(Types.IntegerType.get())).build(), formatVersion);
+      for (int value : List.of(3, 1, 2)) {
+        appendFile(
+            fixture.writeParquet(
+                "table/data/" + value, "SELECT " + value + " AS x", "FIELD_IDS {x: 1}"),
+            DataFiles.builder(table.spec()));
+      }
+      assertThat(readRows()).containsExactly("3", "1", "2");
+    }
+  }
 }

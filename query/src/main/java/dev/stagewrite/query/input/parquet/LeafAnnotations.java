@@ -89,7 +89,14 @@ final class LeafAnnotations {
             : leaf.isSetConverted_type()
                 ? getKind(leaf.getConverted_type())
                 : getKind(leaf.getType());
-    return kind == Kind.OTHER ? LeafType.UNSUPPORTED : SqlType.of(kind);
+    boolean fitsPhysicalType =
+        logical == null
+            || switch (logical.getSetField()) {
+              case UUID, FLOAT16 -> leaf.getType() == Type.FIXED_LEN_BYTE_ARRAY;
+              case TIMESTAMP -> leaf.getType() == Type.INT64;
+              default -> true;
+            };
+    return kind == Kind.OTHER || !fitsPhysicalType ? LeafType.UNSUPPORTED : SqlType.of(kind);
   }
 
   private static Kind getKind(LogicalType type) {
