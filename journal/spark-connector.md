@@ -58,6 +58,24 @@ only a warning. In `514580c`, a session remembered the plan hash of each id that
 removed, because it also refused true retries: 9 of 39 DataFrames had another hash when built twice, through a `WITH` clause,
 a random seed, an RDD or a UDF. No comparison can be exact, since a retry may even hold another literal, such as the current time.
 
+`QuerySignature` compares sets instead: tables, source directories, and the class names of operators and expressions, without literals,
+ids or generated names. Filter literals were considered, since a loop over days is the commonest misuse, and rejected, since a cutoff
+computed from the clock is a true retry. The signature is in the plan, not in the options' hash: that keeps retries of jobs from 0.1.0
+working, and lets an unfinished job run again with a corrected query.
+
+## Killed tasks, caches and repetition
+
+All attempts of one stage attempt shared a generation, on the guess that they read the same rows. A killed task's input can end
+early, and its record then won: 3,100 of 4,000 rows were published. The generation is now the task attempt id.
+
+Order-independent checksums pass a shuffle whose rows only changed order, so a recomputed cache of `monotonically_increasing_id()`
+joined the wrong rows. Refusing every cache after any executor loss would fail under dynamic allocation. `CacheGuard` fills the cache
+first, and then watches its row counter and the executors that hold it.
+
+Refusals were too common: one lost executor failed 7 of 9 ordinary writes. Every write is now a V1 write that starts the V2 write
+itself, so it can start it again. That also allows a cloned session, an option that the first table above missed: the settings need
+neither stay set nor be restored under a concurrent write.
+
 ## A rerun after a lost driver
 
 A rerun may have another partition count, and its rows may be distributed differently, so no staged batch can be reused. It

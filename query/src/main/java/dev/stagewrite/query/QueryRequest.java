@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.output.ResultWriter;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitInput the input to divide into batches; null means the largest
  * @param targetFileSizeBytes the size at which a batch starts another data file
  * @param checks SQL texts that are evaluated on the result before it is published
+ * @param properties the table properties that the commit sets; an empty value removes one
  */
 public record QueryRequest(
     String jobId,
@@ -37,7 +41,8 @@ public record QueryRequest(
     String timeZone,
     @Nullable String splitInput,
     long targetFileSizeBytes,
-    List<String> checks) {
+    List<String> checks,
+    Map<String, String> properties) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -52,6 +57,9 @@ public record QueryRequest(
       throw StagewriteException.ofInvalidInput(
           "A query request needs jobId, table, sql, inputs, mode, partitionBy, timeZone and checks");
     }
+    // A client of release 0.1.0 sends no properties.
+    properties = properties == null ? Map.of() : Map.copyOf(properties);
+    TableProperties.checkChanges(properties);
     if (batchSizeBytes != null && batchSizeBytes < 0) {
       throw StagewriteException.ofInvalidInput(
           "batchSizeBytes=%d must not be negative", batchSizeBytes);
@@ -76,7 +84,8 @@ public record QueryRequest(
         DEFAULT_TIME_ZONE,
         null,
         DEFAULT_TARGET_FILE_SIZE_BYTES,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** Returns a copy with another {@code mode}. */
@@ -114,6 +123,26 @@ public record QueryRequest(
     return copyWith(options -> options.checks = value);
   }
 
+  /** Returns a copy with other {@code properties}. */
+  public QueryRequest withProperties(Map<String, String> value) {
+    return copyWith(options -> options.properties = value);
+  }
+
+  /** Parses {@code timeZone}, whose letter case the engine ignores. */
+  public ZoneId parseTimeZone() {
+    String id =
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(timeZone::equalsIgnoreCase)
+            .findAny()
+            .orElse(timeZone);
+    try {
+      return ZoneId.of(id, ZoneId.SHORT_IDS);
+    } catch (DateTimeException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Time zone '%s' is unknown: expected an IANA name such as Asia/Singapore", timeZone);
+    }
+  }
+
   private QueryRequest copyWith(Consumer<MutableOptions> change) {
     MutableOptions options = new MutableOptions();
     change.accept(options);
@@ -129,6 +158,7 @@ public record QueryRequest(
     private @Nullable String splitInput = splitInput();
     private long targetFileSizeBytes = targetFileSizeBytes();
     private List<String> checks = checks();
+    private Map<String, String> properties = properties();
 
     QueryRequest toRequest() {
       return new QueryRequest(
@@ -142,31 +172,36 @@ public record QueryRequest(
           timeZone,
           splitInput,
           targetFileSizeBytes,
-          checks);
+          checks,
+          properties);
     }
   }
 
   /** Returns the options that must be equal when the job id is used again. */
   public Map<String, String> toOptions() {
-    return Map.of(
-        "sql",
-        sql,
-        "inputs",
-        encodeOption(normalizeInputs()),
-        "mode",
-        mode.getOptionValue(),
-        "partition-by",
-        encodeOption(partitionBy),
-        "batch-size",
-        Objects.toString(batchSizeBytes, "automatic"),
-        "time-zone",
-        timeZone,
-        "split-input",
-        Objects.toString(splitInput, ""),
-        "target-file-size",
-        String.valueOf(targetFileSizeBytes),
-        "checks",
-        encodeOption(checks));
+    Map<String, String> options =
+        new TreeMap<>(
+            Map.of(
+                "sql",
+                sql,
+                "inputs",
+                encodeOption(normalizeInputs()),
+                "mode",
+                mode.getOptionValue(),
+                "partition-by",
+                encodeOption(partitionBy),
+                "batch-size",
+                Objects.toString(batchSizeBytes, "automatic"),
+                "time-zone",
+                timeZone,
+                "split-input",
+                Objects.toString(splitInput, ""),
+                "target-file-size",
+                String.valueOf(targetFileSizeBytes),
+                "checks",
+                encodeOption(checks)));
+    properties.forEach((key, value) -> options.put("property " + key, value));
+    return options;
   }
 
   private static String encodeOption(Object value) {

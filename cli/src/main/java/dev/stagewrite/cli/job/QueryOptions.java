@@ -6,6 +6,7 @@ import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
@@ -104,6 +105,13 @@ public final class QueryOptions {
           "A query over the staged result. The commit is refused if it returns a row. Repeatable.")
   private List<String> checks = new ArrayList<>();
 
+  @Option(
+      names = "--property",
+      paramLabel = "KEY=VALUE",
+      description =
+          "An Iceberg table property that the commit sets; an empty value removes it. Repeatable.")
+  private Map<String, String> properties = new LinkedHashMap<>();
+
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
     String sqlText = readSql();
@@ -125,6 +133,7 @@ public final class QueryOptions {
         .withSplitInput(splitInput)
         .withTimeZone(timeZone)
         .withChecks(checks)
+        .withProperties(properties)
         .withTargetFileSizeBytes(
             targetFileSize == null
                 ? QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES
@@ -133,6 +142,11 @@ public final class QueryOptions {
 
   TableOption getTable() {
     return table;
+  }
+
+  Map<String, String> getProperties() {
+    TableProperties.checkChanges(properties);
+    return properties;
   }
 
   WriteMode getMode() {
