@@ -75,7 +75,7 @@ final class StageCommand implements Runnable {
 
   private Optional<Fragment> stageFiles(Engine engine, Job openedJob) {
     Attempt attempt = openedJob.startAttempt(index);
-    ParquetImporter.stageFiles(engine, files, openedJob.getSpec(), attempt);
+    ParquetImporter.stageFiles(engine, files, openedJob, attempt);
     return attempt.stageFragment();
   }
 }

@@ -2,6 +2,7 @@ package dev.stagewrite.query.output;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -60,10 +61,10 @@ public final class ParquetImporter {
 
   /**
    * Writes the rows of local Parquet files to {@code attempt}. Columns are matched by name; a file
-   * that does not fit the schema of {@code spec}, or that is named twice, is refused.
+   * that does not fit the schema of {@code job}, or that is named twice, is refused.
    */
-  public static void stageFiles(
-      Engine engine, List<Path> files, PartitionSpec spec, Attempt attempt) {
+  public static void stageFiles(Engine engine, List<Path> files, Job job, Attempt attempt) {
+    PartitionSpec spec = job.getSpec();
     describeFiles(files);
     ReadOptions options = new ReadOptions(false, name -> isString(spec.schema(), name));
     for (Path file : files) {
@@ -74,7 +75,7 @@ public final class ParquetImporter {
           sql -> {
             checkFieldsPresent("", spec.schema().columns(), input.toRowType());
             ResultWriter.writeResult(
-                engine, convertDirectoryValues(sql, input, spec.schema()), spec, attempt);
+                engine, convertDirectoryValues(sql, input, spec.schema()), job, attempt);
             return file;
           });
     }

@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,11 +62,11 @@ public final class ResultWriter {
    * Encodes the result of {@code sql} as {@link #encodeResult} does, and uploads each file on this
    * thread.
    */
-  public static void writeResult(Engine engine, String sql, PartitionSpec spec, Attempt attempt) {
+  public static void writeResult(Engine engine, String sql, Job job, Attempt attempt) {
     encodeResult(
         engine,
         sql,
-        FileOptions.of(spec, DEFAULT_TARGET_FILE_SIZE_BYTES),
+        FileOptions.of(job, DEFAULT_TARGET_FILE_SIZE_BYTES),
         file -> file.upload(attempt));
   }
 

@@ -58,7 +58,7 @@ class ParquetImporterTest {
                 head -> JobDefinition.of(WriteMode.OVERWRITE, TableDefinition.of(spec), 1))
             .job();
     Attempt attempt = job.startAttempt(0);
-    ParquetImporter.stageFiles(fixture.engine, List.of(files), job.getSpec(), attempt);
+    ParquetImporter.stageFiles(fixture.engine, List.of(files), job, attempt);
     return attempt.stageFragment().orElseThrow().files();
   }
 

@@ -70,10 +70,7 @@ record TestTable(
     for (int index = 0; index < batchCount; index++) {
       Attempt attempt = job.startAttempt(index);
       ResultWriter.writeResult(
-          engine,
-          "FROM (" + sql + ") WHERE id // " + rowsPerBatch + " = " + index,
-          job.getSpec(),
-          attempt);
+          engine, "FROM (" + sql + ") WHERE id // " + rowsPerBatch + " = " + index, job, attempt);
       committer.addFragment(attempt.stageFragment().orElseThrow());
     }
     committer.commitJob();
