@@ -16,22 +16,28 @@ public final class LogicalTypes {
     try (DuckDBPreparedStatement statement =
             engine.getConnection().prepare("SELECT CAST(NULL AS " + sqlType + ")");
         DuckDBChunkedResult result = statement.query()) {
-      Constructor<DuckDBLogicalType> constructor =
-          DuckDBLogicalType.class.getDeclaredConstructor(ByteBuffer.class);
-      constructor.setAccessible(true);
+
       if (!(NativeFunction.FETCH_CHUNK.call(NativeFunction.getResultPointer(result))
           instanceof ByteBuffer chunk)) {
         throw new SQLException("The query for a type was interrupted");
       }
       try {
-        return constructor.newInstance(
-            NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(
-                NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, 0L)));
+        return copyType(NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, 0L));
       } finally {
         NativeFunction.DESTROY_DATA_CHUNK.call(chunk);
       }
     } catch (SQLException e) {
       throw Engine.toException(e);
+    }
+  }
+
+  /** Returns a copy of the type of {@code vector}. */
+  public static DuckDBLogicalType copyType(ByteBuffer vector) {
+    try {
+      Constructor<DuckDBLogicalType> constructor =
+          DuckDBLogicalType.class.getDeclaredConstructor(ByteBuffer.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot create a DuckDBLogicalType", e);
     }

@@ -1,7 +1,4 @@
-/**
- * The hash exchange of key-local queries, which passes rows from map batches to reducers through
- * the store.
- */
+/** Stores the rows that one query stage passes to others, and fetches a batch's share of them. */
 @NullMarked
 package dev.stagewrite.query.exchange;
 

@@ -1,27 +1,28 @@
 package dev.stagewrite.query.execution;
 
-import static java.util.Objects.requireNonNull;
-
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.exchange.Exchange;
-import dev.stagewrite.query.exchange.MapOutput;
-import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.output.EncodedFile;
-import dev.stagewrite.query.output.ResultWriter;
-import dev.stagewrite.query.plan.BatchInput;
-import dev.stagewrite.query.plan.BatchSizer;
-import dev.stagewrite.query.plan.QueryPlanV1;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.StageSource;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,31 +31,22 @@ import org.jspecify.annotations.Nullable;
  * the other two wait for the store.
  */
 public final class Batch implements AutoCloseable {
-  private static final long MAXIMUM_WAITING_BYTES = 64_000_000;
-
-  /** The buffers of a tiny file take several times its size. */
-  private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
-
   private final BatchRunner runner;
-  private final QueryPlanV1 plan;
   private final Attempt attempt;
-  private final BatchInput input;
-
-  /** Negative for a map batch; otherwise a reducer's bucket, if the job has an exchange. */
-  private final int bucket;
-
-  /** The job's exchange if this batch is a reducer. */
-  private final @Nullable Exchange sourceExchange;
-
+  private final StagePlan stage;
+  private final BatchDescription description;
+  private final boolean isOnlyBatch;
+  private final BatchSink sink;
   private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
-  private final List<EncodedFile> resultFiles = new ArrayList<>();
-  private long waitingBytes;
+
+  /** The sources that no other batch shares. */
+  private final Queue<BatchSource> ownedSources = new ConcurrentLinkedQueue<>();
+
+  private List<BatchSource> sources = List.of();
   private Phase nextPhase = Phase.FETCH;
-  private List<FetchedInput> fetchedInputs = List.of();
-  private @Nullable FetchedInput fetchedFiles;
-  private @Nullable MapOutput mapOutput;
+  private ScanReader scanReader = ScanReader.DUCKDB;
+  private @Nullable JsonNode outputDescription;
   private boolean isClosed;
-  private final AtomicLong outputSizeBytes = new AtomicLong();
   private volatile boolean isCancelled;
 
   private enum Phase {
@@ -64,60 +56,70 @@ public final class Batch implements AutoCloseable {
     NONE
   }
 
-  Batch(BatchRunner runner, Attempt attempt, BatchInput input) {
+  Batch(
+      BatchRunner runner,
+      Attempt attempt,
+      StagePlan stage,
+      BatchDescription description,
+      boolean isOnlyBatch) {
     this.runner = runner;
-    this.plan = runner.getPlan();
     this.attempt = attempt;
-    this.input = input;
-    this.bucket = attempt.getBatchIndex() - runner.getJob().getPlan().intermediateBatchCount();
-    this.sourceExchange = bucket >= 0 ? plan.exchange() : null;
+    this.stage = stage;
+    this.description = description;
+    this.isOnlyBatch = isOnlyBatch;
+    this.sink = runner.createSink(attempt, stage, this::checkNotCancelled);
   }
 
   /**
-   * Returns the bytes of the split input that the batch covers. A bucket's size is unknown before
-   * its fetch, so a reducer counts as a large batch.
+   * Returns the stored size of the rows that only this batch of its stage reads, or an estimate.
    */
   public long getInputSizeBytes() {
-    return sourceExchange != null ? BatchSizer.LARGE_BATCH_BYTES : input.sumSizeBytes();
+    return description.equals(BatchDescription.EMPTY)
+        ? stage.estimatedInputBytes()
+        : description.sumSizeBytes();
   }
 
   /** Returns the size of the files that the compute phase produced. */
   public long getOutputSizeBytes() {
-    return outputSizeBytes.get();
+    return sink.getSizeBytes();
+  }
+
+  /** Returns what read the batch's largest SPLIT scan in the compute phase. */
+  public synchronized ScanReader getScanReader() {
+    return scanReader;
   }
 
   /** Names the batch's input, for error messages. */
   public String describeInput() {
-    return sourceExchange != null ? "bucket " + bucket + " of the exchange" : input.describeInput();
+    StringJoiner names = new StringJoiner(", ").setEmptyValue("the only batch of its query stage");
+    description.splits().values().forEach(split -> names.add(split.describeInput()));
+    stage.listExchanges().stream()
+        .filter(source -> description.ranges().containsKey(source.viewName()))
+        .forEach(source -> names.add("rows of query stage " + source.producerStage()));
+    return names.toString();
   }
 
   /**
-   * Copies the batch's input to local files. A reducer throws FRAGMENTS_MISSING unless all map
-   * batches are staged.
+   * Copies the batch's input to local files. Throws FRAGMENTS_MISSING unless the batches that it
+   * reads are staged.
    */
   public synchronized void fetchInput() {
     runPhase(
         Phase.FETCH,
-        () -> {
-          PinnedInput splitInput = plan.splitInput();
-          fetchedInputs = new ArrayList<>(runner.getSmallInputs().fetchInputs());
-          if (sourceExchange != null) {
-            fetchedFiles =
-                runner
-                    .getBucketFetcher()
-                    .fetchBucket(sourceExchange, bucket, this::checkNotCancelled);
-          } else if (splitInput != null) {
-            fetchedFiles =
-                InputViews.fetchColumns(
-                    runner.getFetcher(),
-                    splitInput.withFiles(input.files()),
-                    plan.getColumnsRead(splitInput));
-            fetchedInputs.add(fetchedFiles);
-          }
-        });
+        () -> sources = runner.getParallelism().map(stage.sources(), this::fetchSource));
   }
 
-  /** Runs the query, or partitions the rows if this is a map batch, and frees the fetched input. */
+  private BatchSource fetchSource(StageSource source) {
+    if (source.mode() == ReadMode.WHOLE && !isOnlyBatch) {
+      return runner.getFetcher().fetchShared(source, this::checkNotCancelled);
+    }
+    BatchSource fetched =
+        runner.getFetcher().fetchSource(source, description, this::checkNotCancelled);
+    ownedSources.add(fetched);
+    return fetched;
+  }
+
+  /** Runs the stage's query, encodes its rows, and frees the fetched input. */
   public synchronized void computeResult() {
     runPhase(
         Phase.COMPUTE,
@@ -145,65 +147,37 @@ public final class Batch implements AutoCloseable {
   }
 
   private void runQuery(BatchEngine engine) {
-    if (fetchedFiles == null) {
-      computeOutput(engine);
-    } else {
-      new SplitInputView(plan, runner.getSmallInputs(), input, sourceExchange, fetchedFiles)
-          .runWithView(
-              engine,
-              getInputSizeBytes(),
-              runner.getJob().getPlan().batchCount(),
-              () -> computeOutput(engine));
-    }
-  }
-
-  private void computeOutput(BatchEngine engine) {
-    if (bucket < 0) {
-      mapOutput =
-          MapOutput.computeOutput(
-              engine.getEngine(),
-              runner.getScratchSpace(),
-              requireNonNull(plan.exchange()),
-              requireNonNull(plan.splitInput()));
-      outputSizeBytes.set(mapOutput.getSizeBytes());
-    } else {
-      ResultWriter.encodeResult(
-          engine.prepareQuery(plan.sql()),
-          runner.getJob().getSpec(),
-          plan.targetFileSizeBytes(),
-          this::addResultFile);
-    }
-  }
-
-  /** Keeps a file for the stage phase, unless so much is waiting that the heap could run out. */
-  private void addResultFile(EncodedFile file) {
-    outputSizeBytes.addAndGet(file.payload().getSizeBytes());
-    waitingBytes += file.payload().getSizeBytes();
-    resultFiles.add(file);
-    if (resultFiles.size() == MAXIMUM_WAITING_FILE_COUNT || waitingBytes > MAXIMUM_WAITING_BYTES) {
-      uploadResultFiles();
-    }
-  }
-
-  private void uploadResultFiles() {
-    runner
-        .getJob()
-        .getTable()
-        .getEnvironment()
-        .parallelism()
-        .forEach(
-            resultFiles,
-            file -> {
-              checkNotCancelled();
-              file.upload(attempt);
+    List<BatchSource> orderedSources = new ArrayList<>(sources);
+    // A stage of one batch does not recover the time that compiling the scan function takes.
+    selectSources(SplitScan.class)
+        .filter(scan -> !isOnlyBatch)
+        .max(Comparator.comparingLong(SplitScan::getSizeBytes))
+        .ifPresent(
+            scan -> {
+              scanReader =
+                  scan.chooseReader(
+                      stage.hints().firstRankWindow(), () -> listLabels(engine.getEngine()));
+              // Its view decides the ENUM type of the others.
+              Collections.swap(orderedSources, 0, orderedSources.indexOf(scan));
             });
-    resultFiles.clear();
-    waitingBytes = 0;
+    engine.disableOptimizers(stage.hints().disabledOptimizers());
+    BatchQuery query = new BatchQuery(engine);
+    query.runWithViews(orderedSources, () -> sink.computeOutput(query));
+  }
+
+  private Set<String> listLabels(Engine engine) {
+    return selectSources(WholeScan.class)
+        .flatMap(scan -> scan.listLabels(engine).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private <T> Stream<T> selectSources(Class<T> type) {
+    return sources.stream().filter(type::isInstance).map(type::cast);
   }
 
   private StagewriteException explainFailure(StagewriteException failure) {
     StagewriteException explained = failure;
-    for (FetchedInput fetched : fetchedInputs) {
+    for (BatchSource fetched : sources) {
       explained = fetched.explainFailure(explained);
     }
     return explained;
@@ -216,17 +190,10 @@ public final class Batch implements AutoCloseable {
    * @return the record that won; empty if the job has ended
    */
   public synchronized Optional<Fragment> stageResult(Runnable beforeStaging) {
-    runPhase(
-        Phase.STAGE,
-        () -> {
-          uploadResultFiles();
-          if (mapOutput != null) {
-            mapOutput.uploadFile(attempt);
-          }
-        });
+    runPhase(Phase.STAGE, () -> outputDescription = sink.uploadFiles());
     beforeStaging.run();
     checkNotCancelled();
-    return attempt.stageFragment(mapOutput == null ? null : mapOutput.describeSegments());
+    return attempt.stageFragment(outputDescription);
   }
 
   /**
@@ -249,8 +216,10 @@ public final class Batch implements AutoCloseable {
       action.run();
     } catch (StagewriteException | UncheckedIOException e) {
       checkNotCancelled();
+      ErrorCode code =
+          e instanceof StagewriteException failure ? failure.getCode() : ErrorCode.FAILURE;
       throw new StagewriteException(
-          e instanceof StagewriteException failure ? failure.getCode() : ErrorCode.FAILURE,
+          code == ErrorCode.INVALID_INPUT ? ErrorCode.DATA_ERROR : code,
           "Batch "
               + attempt.getBatchIndex()
               + " ("
@@ -284,10 +253,10 @@ public final class Batch implements AutoCloseable {
   }
 
   private void closeInput() {
-    if (fetchedFiles != null) {
-      fetchedFiles.close();
-      fetchedFiles = null;
+    while (!ownedSources.isEmpty()) {
+      ownedSources.remove().close();
     }
+    sources = List.of();
   }
 
   /** Cancels a running phase, waits for it, and deletes the local files. */
@@ -300,11 +269,8 @@ public final class Batch implements AutoCloseable {
       }
       isClosed = true;
       try {
-        resultFiles.clear();
         closeInput();
-        if (mapOutput != null) {
-          mapOutput.close();
-        }
+        sink.close();
       } finally {
         runner.releaseReference();
       }

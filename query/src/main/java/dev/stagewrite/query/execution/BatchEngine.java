@@ -1,83 +1,88 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.input.scan.RowFilter;
-import dev.stagewrite.query.input.scan.ScanFile;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.exchange.block.BlockScanFunction;
+import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.input.scan.ScanFunction;
 import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.plan.ExchangeSink;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An engine that runs one batch of a job after another. Batches that the scan function reads share
- * the split input's view and the prepared query, while their files have the same columns. DuckDB
- * still optimizes the query for each batch.
+ * An engine that runs one batch of a job after another, of any stage. Consecutive batches whose
+ * views read only table functions and shared files also share the prepared query. DuckDB still
+ * optimizes it for each batch.
  */
 final class BatchEngine implements AutoCloseable {
   private final Engine engine;
+  private final int threadCount;
+  private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
+  private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
+  private List<String> disabledOptimizers = List.of();
   private @Nullable ScanFunction scanFunction;
-  private @Nullable ScanView scanView;
+  private @Nullable Preparation preparation;
   private @Nullable ResultStream query;
-  private boolean hasCheckedInLists;
 
-  /** The statement that created the current view, and the columns that it was bound to. */
-  private record ScanView(String sql, ScanFile.Signature signature) {}
+  /** A query, the statements that create its views, and the columns of their table functions. */
+  record Preparation(List<String> statements, List<Object> signatures, String sql) {}
 
-  BatchEngine(Engine engine) {
+  BatchEngine(Engine engine, int threadCount) {
     this.engine = engine;
+    this.threadCount = threadCount;
   }
 
   Engine getEngine() {
     return engine;
   }
 
-  /** Runs {@code viewSql}, and discards the prepared query, whose plan depends on the old view. */
-  void replaceView(String viewSql) {
-    scanView = null;
-    if (query != null) {
-      query.close();
-      query = null;
-    }
-    engine.execute(viewSql);
+  int getThreadCount() {
+    return threadCount;
   }
 
-  /** Runs {@code statements} with a view, which {@code viewSql} creates, of the scan function. */
-  void runWithScan(String viewSql, ScanFile file, List<RowFilter> filters, Runnable statements) {
+  ScanFunction getScanFunction() {
     if (scanFunction == null) {
       scanFunction = new ScanFunction(engine);
     }
-    scanFunction.runWithFile(
-        file,
-        filters,
-        () -> {
-          ScanView view = new ScanView(viewSql, file.getSignature());
-          if (!view.equals(scanView)) {
-            replaceView(viewSql);
-            scanView = view;
-          }
-          statements.run();
-        });
+    return scanFunction;
   }
 
-  /**
-   * Keeps DuckDB from turning short IN lists into disjunctions, after each of which it sorts the
-   * rows that pass. The same optimizer turns long lists into mark joins, so it stays on if {@code
-   * sql} has one.
-   */
-  void keepShortInLists(String sql) {
-    if (!hasCheckedInLists) {
-      hasCheckedInLists = true;
-      if (engine.query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2)).stream()
-          .noneMatch(plan -> plan.contains("\"MARK\""))) {
-        engine.execute("SET disabled_optimizers = 'in_clause'");
-      }
+  BlockScanFunction getExchangeFunction(int index) {
+    while (exchangeFunctions.size() <= index) {
+      exchangeFunctions.add(new BlockScanFunction(engine, exchangeFunctions.size()));
+    }
+    return exchangeFunctions.get(index);
+  }
+
+  RowType getRowType(ExchangeSink sink) {
+    return rowTypes.computeIfAbsent(sink.columns(), columns -> new RowType(engine, columns));
+  }
+
+  /** Turns off the optimizers {@code names}, in place of those of the last call. */
+  void disableOptimizers(List<String> names) {
+    if (!names.equals(disabledOptimizers)) {
+      engine.execute("SET disabled_optimizers = " + Sql.quoteLiteral(String.join(",", names)));
+      disabledOptimizers = names;
+      preparation = null;
     }
   }
 
-  /** Returns the prepared query. {@code sql} must be the same in every call. */
-  ResultStream prepareQuery(String sql) {
-    if (query == null) {
-      query = new ResultStream(engine, sql);
+  ResultStream prepareQuery(Preparation next) {
+    if (query == null || !next.equals(preparation)) {
+      if (query != null) {
+        query.close();
+        query = null;
+      }
+      if (!next.statements().isEmpty()) {
+        engine.execute(String.join("; ", next.statements()));
+      }
+      query = new ResultStream(engine, next.sql());
+      preparation = next;
     }
     return query;
   }
@@ -87,6 +92,7 @@ final class BatchEngine implements AutoCloseable {
     if (scanFunction != null) {
       scanFunction.close();
     }
+    rowTypes.values().forEach(RowType::close);
     engine.close();
   }
 }

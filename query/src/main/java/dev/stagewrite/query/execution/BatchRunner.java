@@ -2,18 +2,20 @@ package dev.stagewrite.query.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.engine.ScratchSpace;
-import dev.stagewrite.query.exchange.BucketFetcher;
-import dev.stagewrite.query.input.InputFetcher;
-import dev.stagewrite.query.plan.BatchInput;
-import dev.stagewrite.query.plan.QueryPlanV1;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.JobStages;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs batches of one job. Thread-safe: each batch that computes takes a single-threaded engine
@@ -28,15 +31,19 @@ import java.util.function.Function;
  * {@link Batch#computeResult}.
  */
 public final class BatchRunner implements AutoCloseable {
+  private static final long EXCHANGE_HEAP_BYTES =
+      Math.min(
+          384L << 20,
+          Runtime.getRuntime().maxMemory() / 5 * 2 / Runtime.getRuntime().availableProcessors());
+
   private final Job job;
-  private final QueryPlanV1 plan;
+  private final JobStages stages;
+  private final QueryPlan plan;
   private final EngineSettings settings;
   private final Function<EngineSettings, Engine> engineFactory;
-  private final InputFetcher fetcher;
-  private final BucketFetcher bucketFetcher;
+  private final SourceFetcher fetcher;
   private final ScratchSpace scratchSpace;
   private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
-  private final SmallInputs smallInputs;
 
   /**
    * Counts the runner itself and each open batch. The last one to close frees the shared resources.
@@ -64,15 +71,21 @@ public final class BatchRunner implements AutoCloseable {
   public BatchRunner(
       Job job, EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
     this.job = job;
-    this.plan = QueryPlanV1.of(job);
+    this.stages = new JobStages(job);
+    this.plan = stages.getPlan();
+    String engineVersion = plan.engineVersion();
+    if (engineVersion != null && !EngineVersion.isCompatible(engineVersion)) {
+      throw StagewriteException.of(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "The job was planned for DuckDB %s, but this process has %s, which may hash keys differently. %s",
+          engineVersion,
+          EngineVersion.CURRENT,
+          Job.RESTART_ADVICE);
+    }
     this.settings = settings;
     this.engineFactory = engineFactory;
-    this.fetcher =
-        new InputFetcher(
-            job.getTable().getEnvironment(), settings.scratchRoot(), job::getAttachment);
-    this.smallInputs = new SmallInputs(plan, fetcher);
-    this.bucketFetcher = new BucketFetcher(job, settings.scratchRoot());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
+    this.fetcher = new SourceFetcher(stages, settings.scratchRoot(), scratchSpace);
   }
 
   /**
@@ -91,16 +104,17 @@ public final class BatchRunner implements AutoCloseable {
 
   /** Starts a new attempt, whose phases the caller runs. */
   public Batch createBatch(int batchIndex) {
-    return createBatch(batchIndex, job.readBatchInput(batchIndex, JsonNode.class));
+    return createBatch(batchIndex, null);
   }
 
   /**
-   * Starts a new attempt without reading the plan's chunk; {@code storedInput} is what {@link
-   * Job#readBatchInput} returns.
+   * Starts a new attempt. {@code storedInput}, unless null, is the batch's description in the plan,
+   * which then need not be read.
    */
-  public Batch createBatch(int batchIndex, JsonNode storedInput) {
-    BatchInput input = Json.MAPPER.convertValue(storedInput, BatchInput.class);
+  public Batch createBatch(int batchIndex, @Nullable JsonNode storedInput) {
     Attempt attempt = job.startAttempt(batchIndex);
+    int stageIndex = job.getPlan().getStageIndex(batchIndex);
+    BatchDescription description = stages.readBatch(batchIndex, storedInput);
     if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
@@ -108,47 +122,36 @@ public final class BatchRunner implements AutoCloseable {
           batchIndex,
           job.getId());
     }
-    return new Batch(this, attempt, input);
+    return new Batch(
+        this,
+        attempt,
+        stages.readDecision(stageIndex).plan(),
+        description,
+        stages.readBatchCount(stageIndex) == 1);
   }
 
-  Job getJob() {
-    return job;
+  Parallelism getParallelism() {
+    return job.getTable().getEnvironment().parallelism();
   }
 
-  QueryPlanV1 getPlan() {
-    return plan;
-  }
-
-  InputFetcher getFetcher() {
+  SourceFetcher getFetcher() {
     return fetcher;
   }
 
-  BucketFetcher getBucketFetcher() {
-    return bucketFetcher;
+  BatchSink createSink(Attempt attempt, StagePlan stage, Runnable checkCancellation) {
+    return stage.sink() instanceof TableSink
+        ? new TableOutput(job, attempt, stage.sql(), plan.targetFileSizeBytes(), checkCancellation)
+        : new ExchangeUpload(attempt, stage, scratchSpace, EXCHANGE_HEAP_BYTES);
   }
 
-  ScratchSpace getScratchSpace() {
-    return scratchSpace;
-  }
-
-  SmallInputs getSmallInputs() {
-    return smallInputs;
-  }
-
-  /** Returns an engine in which the small inputs are visible. The caller releases or closes it. */
+  /** Returns an engine, which the caller releases or closes. */
   BatchEngine acquireEngine() {
     BatchEngine idleEngine = idleEngines.poll();
     if (idleEngine != null) {
       return idleEngine;
     }
-    Engine engine = plan.session().openEngine(settings, engineFactory);
-    try {
-      smallInputs.formatViews(null).forEach(engine::execute);
-      return new BatchEngine(engine);
-    } catch (RuntimeException e) {
-      engine.close();
-      throw e;
-    }
+    return new BatchEngine(
+        plan.session().openEngine(settings, engineFactory), settings.threadCount());
   }
 
   void releaseEngine(BatchEngine engine) {
@@ -159,7 +162,7 @@ public final class BatchRunner implements AutoCloseable {
     if (referenceCount.decrementAndGet() == 0) {
       try (scratchSpace) {
         idleEngines.forEach(BatchEngine::close);
-        smallInputs.close();
+        fetcher.close();
       }
     }
   }

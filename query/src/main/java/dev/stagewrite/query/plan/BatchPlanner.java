@@ -8,7 +8,6 @@ import dev.stagewrite.query.analysis.Analysis;
 import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.InputSplitter;

@@ -1,7 +1,8 @@
 package dev.stagewrite.query.plan;
 
-import dev.stagewrite.query.exchange.Exchange;
+import dev.stagewrite.core.job.StageDefinition;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,5 +20,26 @@ record Division(
 
   boolean fitsBatchSize(long maximumBytes) {
     return batches.stream().allMatch(batch -> batch.sumSizeBytes() <= maximumBytes);
+  }
+
+  List<StageDefinition> defineStages(QueryPlan plan) {
+    int mapCount = countMapBatches();
+    List<BatchDescription> descriptions =
+        IntStream.range(0, batches.size())
+            .mapToObj(
+                index ->
+                    QueryPlanV1.convertBatch(
+                        plan,
+                        mapCount,
+                        mapCount > 0 && index >= mapCount ? 1 : 0,
+                        index - mapCount,
+                        batches.get(index)))
+            .toList();
+    return mapCount == 0
+        ? List.of(StageDefinition.ofFixed(descriptions, List.of(), true))
+        : List.of(
+            StageDefinition.ofFixed(descriptions.subList(0, mapCount), List.of(), false),
+            StageDefinition.ofFixed(
+                descriptions.subList(mapCount, batches.size()), List.of(0), true));
   }
 }

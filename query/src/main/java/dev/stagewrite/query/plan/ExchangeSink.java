@@ -1,7 +1,6 @@
 package dev.stagewrite.query.plan;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rows for later stages. Every type is carried without loss.
@@ -10,15 +9,21 @@ import org.jspecify.annotations.Nullable;
  *     cast
  * @param keyColumns the names of the columns whose hash chooses a row's exchange partition; empty
  *     if no consumer is PARTITIONED. Keys that must meet need equal types, without a collation.
- * @param parquetPartitionCount only in a job of format version 1, whose segments are Parquet files:
- *     its number of partitions
+ * @param partitionCount the number of exchange partitions. The sides of a join need not agree on
+ *     it.
+ * @param isParquet whether the segments are Parquet files, as in a job of format version 1
  */
 public record ExchangeSink(
-    List<ExchangeColumn> columns, List<String> keyColumns, @Nullable Integer parquetPartitionCount)
+    List<ExchangeColumn> columns, List<String> keyColumns, int partitionCount, boolean isParquet)
     implements StageSink {
 
-  /** Creates a sink of the current format. */
+  /** Creates a sink whose partition count is chosen later. */
   public ExchangeSink(List<ExchangeColumn> columns, List<String> keyColumns) {
-    this(columns, keyColumns, null);
+    this(columns, keyColumns, 1, false);
+  }
+
+  /** Returns the same sink with another number of partitions. */
+  public ExchangeSink withPartitionCount(int count) {
+    return new ExchangeSink(columns, keyColumns, count, isParquet);
   }
 }

@@ -1,15 +1,12 @@
 package dev.stagewrite.query.plan;
 
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.PinnedInput;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +30,21 @@ public record QueryExplanation(
     List<Column> schema,
     Map<String, Set<String>> columnsRead) {
   static QueryExplanation of(JobDefinition definition) {
-    QueryPlanV1 plan = Json.MAPPER.convertValue(definition.producer(), QueryPlanV1.class);
-    PinnedInput splitInput = plan.splitInput();
+    QueryPlan plan = QueryPlan.parsePlan(definition.producer());
+    QueryPlan.Summary summary = plan.summary();
     Map<String, Set<String>> columnsRead = new TreeMap<>();
-    plan.columnsRead().forEach((name, columns) -> columnsRead.put(name, new TreeSet<>(columns)));
+    plan.inputs().forEach(input -> columnsRead.put(input.name(), plan.getColumnsRead(input)));
     return new QueryExplanation(
-        plan.queryClass(),
-        plan.reason(),
-        plan.method(),
-        plan.keyColumns().isEmpty() ? null : String.join(",", plan.keyColumns()),
-        splitInput == null ? null : splitInput.name(),
-        definition.batchInputs().size(),
-        definition.intermediateBatchCount(),
+        summary.queryClass(),
+        summary.reason(),
+        summary.method(),
+        summary.keyColumns().isEmpty() ? null : String.join(",", summary.keyColumns()),
+        summary.splitInput(),
+        definition.stages().stream().mapToInt(stage -> stage.batchInputs().size()).sum(),
+        definition.stages().stream()
+            .filter(stage -> !stage.isPublished())
+            .mapToInt(stage -> stage.batchInputs().size())
+            .sum(),
         definition.definition().parseSpec().schema().columns().stream()
             .map(field -> new Column(field.name(), field.type().toString()))
             .toList(),

@@ -5,11 +5,16 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +62,27 @@ public record QueryPlan(
 
   /** Parses the {@code producer} of a job's plan. */
   public static QueryPlan parsePlan(JsonNode producer) {
-    return producer.has("stages")
-        ? Json.MAPPER.convertValue(producer, QueryPlan.class)
-        : Json.MAPPER.convertValue(producer, QueryPlanV1.class).convertPlan(true);
+    return isVersion1(producer)
+        ? Json.decodeTree(producer, QueryPlanV1.class, "of the query plan").convertPlan(true)
+        : Json.decodeTree(producer, QueryPlan.class, "of the query plan");
+  }
+
+  static boolean isVersion1(JsonNode producer) {
+    return !producer.has("stages");
+  }
+
+  /** Returns the same plan with other stages. */
+  public QueryPlan withStages(List<StagePlan> otherStages) {
+    return new QueryPlan(
+        sql,
+        session,
+        engineVersion,
+        inputs,
+        otherStages,
+        targetFileSizeBytes,
+        checks,
+        sizing,
+        summary);
   }
 
   /** Returns the schema of the input {@code name}. */
@@ -72,7 +95,40 @@ public record QueryPlan(
 
   /** Returns all inputs, each with every file that a batch reads, whole and unfiltered. */
   public List<PinnedInput> readInputs(Job job) {
-    return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlanV1.class).readInputs(job);
+    JobStages jobStages = new JobStages(job);
+    Map<String, Set<InputFile>> filesByInput = new HashMap<>();
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      for (ScanSource scan : stages.get(stageIndex).listScans()) {
+        Stream<InputFile> files =
+            scan.mode() == ReadMode.WHOLE
+                ? scan.files().stream()
+                : jobStages
+                    .streamPlannedBatches(stageIndex)
+                    .flatMap(batch -> Stream.ofNullable(batch.splits().get(scan.viewName())))
+                    .flatMap(split -> split.files().stream());
+        files
+            .map(QueryPlan::toWholeFile)
+            .forEach(
+                filesByInput.computeIfAbsent(scan.inputName(), name -> new LinkedHashSet<>())::add);
+      }
+    }
+    return inputs.stream()
+        .map(
+            input ->
+                input.withFiles(List.copyOf(filesByInput.getOrDefault(input.name(), Set.of()))))
+        .toList();
+  }
+
+  private static InputFile toWholeFile(InputFile part) {
+    return new InputFile(
+        part.location(),
+        part.sizeBytes(),
+        part.etag(),
+        part.partitionValues(),
+        null,
+        null,
+        List.of(),
+        part.attachmentName());
   }
 
   /** Returns the columns of {@code input} that any stage reads. */

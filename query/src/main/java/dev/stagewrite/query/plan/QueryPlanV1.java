@@ -2,15 +2,10 @@ package dev.stagewrite.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.Json;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.input.FirstRankWindow;
-import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.ArrayList;
@@ -19,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param enumCandidates the text columns that a batch may read as one ENUM type, by input name; the
  *     result is the same without them
  */
-public record QueryPlanV1(
+record QueryPlanV1(
     String sql,
     Session session,
     QueryClass queryClass,
@@ -54,47 +48,16 @@ public record QueryPlanV1(
     @Nullable Map<String, Set<String>> enumCandidates,
     long targetFileSizeBytes,
     List<String> checks) {
-  /** Returns the query plan of a job. */
-  public static QueryPlanV1 of(Job job) {
-    if (!job.getPlan().producer().has("sql")) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' has no query; its files come from another producer", job.getId());
-    }
-    return Json.MAPPER.convertValue(job.getPlan().producer(), QueryPlanV1.class);
-  }
-
-  /** Returns all pinned inputs. The split input has each file that a batch reads, whole. */
-  public List<PinnedInput> readInputs(Job job) {
-    if (splitInput == null) {
-      return smallInputs;
-    }
-    List<InputFile> files =
-        IntStream.range(0, job.getPlan().batchCount())
-            .mapToObj(index -> job.readBatchInput(index, BatchInput.class))
-            .flatMap(input -> input.files().stream())
-            .map(
-                part ->
-                    new InputFile(
-                        part.location(),
-                        part.sizeBytes(),
-                        part.etag(),
-                        part.partitionValues(),
-                        null,
-                        null,
-                        List.of(),
-                        part.attachmentName()))
-            .distinct()
-            .toList();
-    return Stream.concat(Stream.of(splitInput.withFiles(files)), smallInputs.stream()).toList();
-  }
+  /** The assumed input size of a reducer, for which the plan has no estimate. */
+  private static final long REDUCER_INPUT_BYTES = 160_000_000;
 
   /** Returns the columns of {@code input} that the query needs. */
-  public Set<String> getColumnsRead(PinnedInput input) {
+  private Set<String> getColumnsRead(PinnedInput input) {
     return requireNonNull(columnsRead.get(input.name()));
   }
 
   /** Returns the columns of {@code input} that a batch may read as an ENUM. */
-  public Set<String> getEnumCandidates(PinnedInput input) {
+  private Set<String> getEnumCandidates(PinnedInput input) {
     return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
   }
 
@@ -122,7 +85,8 @@ public record QueryPlanV1(
               new ExchangeSink(
                   exchange.columns().stream().map(ExchangeColumn::of).toList(),
                   exchange.keyColumns(),
-                  isStored ? exchange.bucketCount() : null),
+                  exchange.bucketCount(),
+                  isStored),
               0,
               0,
               Reproducibility.NONE,
@@ -143,7 +107,7 @@ public record QueryPlanV1(
         session,
         exchange == null ? null : exchange.engineVersion(),
         Stream.concat(Stream.ofNullable(splitInput), smallInputs.stream())
-            .map(input -> input.withFiles(List.of()))
+            .map(input -> input.withFiles(List.of()).withFilters(List.of()))
             .toList(),
         stages,
         targetFileSizeBytes,
@@ -151,6 +115,26 @@ public record QueryPlanV1(
         new SizingSettings(exchange == null ? 1 : exchange.bucketCount(), null, 0),
         new QueryPlan.Summary(
             queryClass, reason, method, keyColumns, splitInput == null ? null : splitInput.name()));
+  }
+
+  /** Returns the description of the batch at {@code offset} in a stage of a converted plan. */
+  static BatchDescription convertBatch(
+      QueryPlan plan, int mapCount, int stageIndex, int offset, BatchInput input) {
+    List<StageSource> sources = plan.stages().get(stageIndex).sources();
+    if (sources.isEmpty() || sources.get(0).mode() == ReadMode.WHOLE) {
+      return BatchDescription.EMPTY;
+    }
+    String viewName = sources.get(0).viewName();
+    if (stageIndex == 0) {
+      return BatchDescription.of(viewName, input);
+    }
+    int partitionCount = ((ExchangeSink) plan.stages().get(0).sink()).partitionCount();
+    return new BatchDescription(
+        Map.of(),
+        Map.of(
+            viewName,
+            new ExchangeRange(
+                0, mapCount, offset, offset + 1, partitionCount, REDUCER_INPUT_BYTES)));
   }
 
   private ScanSource convertScan(PinnedInput input, ReadMode mode) {

@@ -152,15 +152,16 @@ public final class QueryPlanner {
                 : null,
             request.targetFileSizeBytes(),
             request.checks());
+    QueryPlan graph = plan.convertPlan(false);
     return new JobDefinition(
         request.mode(),
         table,
         sources.values().stream().anyMatch(source -> source.isTable(request.table())),
         true,
-        division.countMapBatches(),
-        Json.MAPPER.valueToTree(plan),
-        division.batches(),
-        resolver.getAttachments());
+        division.defineStages(graph),
+        Json.MAPPER.valueToTree(graph),
+        resolver.getAttachments(),
+        Map.of());
   }
 
   /**

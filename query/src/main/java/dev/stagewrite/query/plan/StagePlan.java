@@ -29,6 +29,9 @@ public record StagePlan(
     boolean isOrderSensitive,
     StageHints hints) {
 
+  /** The most stored bytes of a WHOLE source. */
+  public static final long WHOLE_SOURCE_LIMIT_BYTES = 8_000_000_000L;
+
   /** Returns the sources that read an input. */
   public List<ScanSource> listScans() {
     return sources.stream()
@@ -43,5 +46,24 @@ public record StagePlan(
         .filter(ExchangeSource.class::isInstance)
         .map(ExchangeSource.class::cast)
         .toList();
+  }
+
+  /** Returns the sources that read another stage in {@code mode}. */
+  public List<ExchangeSource> listExchanges(ReadMode mode) {
+    return listExchanges().stream().filter(source -> source.mode() == mode).toList();
+  }
+
+  /** Returns the same stage with another sink. */
+  public StagePlan withSink(StageSink otherSink) {
+    return new StagePlan(
+        sql,
+        description,
+        sources,
+        otherSink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
   }
 }

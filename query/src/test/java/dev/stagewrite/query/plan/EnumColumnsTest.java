@@ -95,11 +95,13 @@ class EnumColumnsTest {
           "" => SELECT v FROM e WHERE s COLLATE nocase = 'a'
           """)
   void findsCandidatesThatKeepTheResult(String expectedCandidates, String sql) {
-    QueryPlanV1 plan = fixture.runAndCompare(fixture.createRequest(sql), 1);
+    QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), 1);
     assertThat(
-            plan.enumCandidates().entrySet().stream()
+            plan.stages().stream()
+                .flatMap(stage -> stage.listScans().stream())
                 .flatMap(
-                    input -> input.getValue().stream().map(name -> input.getKey() + "." + name))
+                    scan ->
+                        scan.enumCandidates().stream().map(name -> scan.inputName() + "." + name))
                 .sorted()
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expectedCandidates);

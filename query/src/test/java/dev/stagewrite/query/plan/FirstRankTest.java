@@ -33,7 +33,11 @@ class FirstRankTest extends QueryTestBase {
   }
 
   private @Nullable FirstRankWindow findWindow(String sql) {
-    return QueryPlanV1.of(fixture.openJob(fixture.createRequest(sql))).firstRankWindow();
+    return QueryPlan.of(fixture.openJob(fixture.createRequest(sql)))
+        .stages()
+        .get(0)
+        .hints()
+        .firstRankWindow();
   }
 
   @Test
@@ -58,7 +62,13 @@ class FirstRankTest extends QueryTestBase {
         "SELECT v FROM e WHERE list_reduce([1, 2], lambda a, b, i: a + b + i + f + k) % 2 = 0 QUALIFY "
             + RANK
             + " = 1";
-    assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).firstRankWindow())
+    assertThat(
+            fixture
+                .runAndCompare(fixture.createRequest(sql), 1)
+                .stages()
+                .get(0)
+                .hints()
+                .firstRankWindow())
         .isEqualTo(new FirstRankWindow(List.of("f", "k"), new Column("t", "INTEGER"), true));
   }
 
@@ -103,7 +113,13 @@ class FirstRankTest extends QueryTestBase {
                   random.nextBoolean() ? "ASC" : "DESC",
                   random.nextInt(3) == 0 ? "FIRST" : "LAST",
                   seed % 4 == 0 ? "" : ", hash(v)");
-      assertThat(fixture.runAndCompare(fixture.createRequest(sql), seed).firstRankWindow())
+      assertThat(
+              fixture
+                  .runAndCompare(fixture.createRequest(sql), seed)
+                  .stages()
+                  .get(0)
+                  .hints()
+                  .firstRankWindow())
           .as(sql)
           .isNotNull();
     }

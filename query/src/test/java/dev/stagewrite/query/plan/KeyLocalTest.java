@@ -20,9 +20,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.Analysis;
 import dev.stagewrite.query.analysis.QueryClass;
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.exchange.Exchange;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputResolver;
@@ -59,8 +57,8 @@ class KeyLocalTest extends QueryTestBase {
     fixture.runJob(job, 1);
     fixture.assertSameRows(job.getTable(), sql);
     assertThat(job.getPlan().intermediateBatchCount()).isEqualTo(4);
-    assertThat(requireNonNull(QueryPlanV1.of(job).exchange()).columns())
-        .extracting(Column::name)
+    assertThat(((ExchangeSink) QueryPlan.of(job).stages().get(0).sink()).columns())
+        .extracting(ExchangeColumn::name)
         .containsExactly("k", "v");
     List<Fragment> fragments =
         IntStream.range(0, 4)
@@ -149,15 +147,15 @@ class KeyLocalTest extends QueryTestBase {
         "e",
         """
         SELECT (v % 7)::VARCHAR AS "bucket", v, 1 / (v + 3) AS c0, {'a': [v, NULL], 'b': MAP {'x': v}} AS "a ""b", md5(v::VARCHAR)::UUID AS id, unhex(md5(v::VARCHAR)) AS bytes,
-          v::DECIMAL(30, 4) AS amount, make_timestamp_ns(v * 1001) AS nanos, 18446744073709551615::UBIGINT - v::UBIGINT AS large, json_object('v', v) AS document
+          v::DECIMAL(30, 4) AS amount, make_timestamp(v * 1001) AS moment, 18446744073709551615::UBIGINT - v::UBIGINT AS large, json_object('v', v) AS document
         FROM range(500) t(v)""",
         4);
-    QueryPlanV1 plan =
+    QueryPlan plan =
         fixture.runAndCompare(
             fixture.createRequest(
                 "SELECT bucket, first(v) AS first_v, sum(c0) AS total, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM e GROUP BY bucket"),
             1);
-    assertThat(plan.exchange()).isNotNull();
+    assertThat(plan.stages()).hasSize(2);
   }
 
   @Test
@@ -178,12 +176,12 @@ class KeyLocalTest extends QueryTestBase {
           "SELECT k, string_agg(e::VARCHAR) AS texts, typeof(first(e)) AS type_name FROM "
               + rows
               + " GROUP BY k";
-      assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).exchange()).isNotNull();
+      assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).stages()).hasSize(2);
     }
   }
 
   @Test
-  void exchangeThatSortsItsRowsByBucketKeepsTheirOrder() {
+  void exchangeOfWideRowsKeepsTheirOrder() {
     String columns =
         IntStream.range(0, 170)
             .mapToObj(index -> ", true AS flag" + index)
@@ -194,9 +192,7 @@ class KeyLocalTest extends QueryTestBase {
         3);
     String sql =
         "SELECT k, string_agg(v::VARCHAR) AS texts, last(COLUMNS('flag')) FROM e GROUP BY k";
-    Exchange exchange =
-        requireNonNull(fixture.runAndCompare(fixture.createRequest(sql), 1).exchange());
-    assertThat(exchange.bucketCount() * exchange.columns().size()).isGreaterThan(512);
+    assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).stages()).hasSize(2);
   }
 
   @Test
@@ -263,10 +259,10 @@ class KeyLocalTest extends QueryTestBase {
         FROM range(49152) t(v)""",
         4);
     for (long batchSizeBytes : List.of(0L, 50_000L, 70_000L)) {
-      QueryPlanV1 plan =
+      QueryPlan plan =
           fixture.runAndCompare(
               fixture.createRequest(TOTALS_SQL).withBatchSizeBytes(batchSizeBytes), batchSizeBytes);
-      assertThat(plan.method())
+      assertThat(plan.summary().method())
           .as("batchSizeBytes=%d", batchSizeBytes)
           .isEqualTo("ranges of the key");
     }

@@ -63,6 +63,7 @@ class PartitionedIcebergInputTest extends QueryTestBase {
   private String runTotals() {
     return fixture
         .runAndCompare(fixture.createRequest(TOTALS_SQL).withTimeZone("Asia/Kolkata"), 1)
+        .summary()
         .method();
   }
 

@@ -66,7 +66,8 @@ class PlanReuseTest {
           List.of(
               "SELECT id, amount * 2 AS doubled FROM events WHERE kind IN ('kind 1', 'kind 3')",
               "SELECT id, amount * rate AS fee FROM events JOIN rates USING (kind) WHERE amount > 250")) {
-        assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).splitInput()).isNotNull();
+        assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).summary().splitInput())
+            .isNotNull();
       }
     }
   }

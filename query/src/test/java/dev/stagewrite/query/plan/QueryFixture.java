@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -15,7 +14,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.JobRunner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,14 +25,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 
@@ -134,32 +129,16 @@ final class QueryFixture implements AutoCloseable {
     return requireNonNull(new QueryPlanner(environment, 3).openJob(request).job());
   }
 
-  /**
-   * Runs and commits a job. The batches of each stage run in random order, and about a quarter run
-   * again after a later stage has begun.
-   */
   void runJob(Job job, long seed) {
-    Random random = new Random(seed);
-    List<Integer> indexes =
-        IntStream.range(0, job.getPlan().batchCount())
-            .boxed()
-            .collect(Collectors.toCollection(ArrayList::new));
-    int mapCount = job.getPlan().intermediateBatchCount();
-    Collections.shuffle(indexes.subList(0, mapCount), random);
-    indexes.addAll(indexes.stream().filter(index -> random.nextInt(4) == 0).toList());
-    Collections.shuffle(indexes.subList(mapCount, indexes.size()), random);
-    try (BatchRunner runner = new BatchRunner(job, directory)) {
-      indexes.forEach(index -> assertThat(runner.runBatch(index, () -> {})).isPresent());
-    }
-    new Committer(job).commitJob();
+    JobRunner.runJob(job, directory, seed);
   }
 
   /** Runs a request, checks its table against an unsplit run, and returns its plan. */
-  QueryPlanV1 runAndCompare(QueryRequest request, long seed) {
+  QueryPlan runAndCompare(QueryRequest request, long seed) {
     Job job = openJob(request);
     runJob(job, seed);
     assertSameRows(job.getTable(), request.sql());
-    return QueryPlanV1.of(job);
+    return QueryPlan.of(job);
   }
 
   /** Asserts that the table holds the rows of {@code sql}, each as often. */

@@ -151,11 +151,16 @@ class QueryJobTest {
             fixture
                 .runAndCompare(
                     fixture.createRequest("FROM r LEFT JOIN e USING (k)").withSplitInput("r"), 1)
+                .summary()
                 .queryClass())
         .isEqualTo(QueryClass.ROW_LOCAL);
-    assertThat(fixture.runAndCompare(fixture.createRequest("FROM r"), 1).queryClass())
+    assertThat(fixture.runAndCompare(fixture.createRequest("FROM r"), 1).summary().queryClass())
         .isEqualTo(QueryClass.ROW_LOCAL);
-    assertThat(fixture.runAndCompare(fixture.createRequest("SELECT 42 AS answer"), 1).queryClass())
+    assertThat(
+            fixture
+                .runAndCompare(fixture.createRequest("SELECT 42 AS answer"), 1)
+                .summary()
+                .queryClass())
         .isEqualTo(QueryClass.GLOBAL);
     assertThatThrownBy(() -> fixture.openJob(fixture.createRequest("FROM e").withSplitInput("r")))
         .hasMessageContaining("Cannot split input 'r'");

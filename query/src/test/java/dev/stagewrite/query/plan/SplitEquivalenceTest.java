@@ -47,7 +47,10 @@ class SplitEquivalenceTest {
                 String sql = new QueryGenerator(seed).generateQuery();
                 try {
                   classCounts.merge(
-                      fixture.runAndCompare(fixture.createRequest(sql), seed).queryClass(),
+                      fixture
+                          .runAndCompare(fixture.createRequest(sql), seed)
+                          .summary()
+                          .queryClass(),
                       1,
                       Integer::sum);
                 } catch (RuntimeException | AssertionError e) {

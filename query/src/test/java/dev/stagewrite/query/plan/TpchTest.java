@@ -80,16 +80,16 @@ class TpchTest {
           new String(stream.readAllBytes(), UTF_8)
               .replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
     }
-    QueryPlanV1 plan = fixture.runAndCompare(fixture.createRequest(sql), queryNumber);
+    QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), queryNumber);
     String row =
         "| %d | %s | %s | %s |"
             .formatted(
                 queryNumber,
-                requireNonNull(plan.splitInput()).name(),
-                plan.queryClass(),
-                plan.queryClass() == QueryClass.GLOBAL
-                    ? plan.reason().replaceFirst("it has ", "")
-                    : "key " + String.join(", ", plan.keyColumns()));
+                requireNonNull(plan.summary().splitInput()),
+                plan.summary().queryClass(),
+                plan.summary().queryClass() == QueryClass.GLOBAL
+                    ? plan.summary().reason().replaceFirst("it has ", "")
+                    : "key " + String.join(", ", plan.summary().keyColumns()));
     System.out.println(row);
     assertThat(
             Files.readAllLines(

@@ -1,0 +1,114 @@
+package dev.stagewrite.query.adaptive;
+
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StagePlan;
+
+/** Chooses how many partitions an exchange has, and how many batches read it. */
+public record ExchangeSizer(SizingSettings settings) {
+  /** The most partitions of an exchange, and the most batches into which one is evenly divided. */
+  static final int MAXIMUM_PARTITION_COUNT = 16_384;
+
+  private static final long USUAL_BATCH_BYTES = 96_000_000;
+
+  /**
+   * The size above which a batch would need too much scratch space, however small its reads are.
+   */
+  private static final long MAXIMUM_BATCH_BYTES = 4_200_000_000L;
+
+  /** Batches grow until a read of this size remains for each producer. */
+  private static final long TARGET_READ_BYTES = 400_000;
+
+  /**
+   * A request costs as much as processing this many bytes, so smaller reads do not shorten a stage.
+   */
+  private static final long MINIMUM_READ_BYTES = 64_000;
+
+  /** A number of requests that is negligible whatever their size. */
+  private static final int NEGLIGIBLE_READ_COUNT = 1024;
+
+  /** The size of a batch whose fixed cost is about that of its rows. */
+  private static final long MINIMUM_BATCH_BYTES = 256_000;
+
+  /** The usual ratio of decoded to stored bytes. */
+  static final int COMPRESSION_RATIO = 4;
+
+  /** Several partitions for each batch let adjacent ones be combined into even batches. */
+  private static final int PARTITIONS_PER_BATCH = 4;
+
+  /** The partition count above which further ones cost more in small blocks than they balance. */
+  private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
+
+  /**
+   * Returns the output size for each producer batch at which an exchange of {@code totalBytes} has
+   * no small reads.
+   */
+  public static long chooseProducerOutputBytes(long totalBytes) {
+    return Math.max(USUAL_BATCH_BYTES, (long) Math.sqrt((double) totalBytes * TARGET_READ_BYTES));
+  }
+
+  /**
+   * Returns the number of batches for rows of which each batch must make {@code readCount} reads.
+   */
+  int chooseBatchCount(long storedBytes, long decodedBytes, long readCount) {
+    long sizeBytes = Math.max(storedBytes, decodedBytes / COMPRESSION_RATIO);
+    long reads = Math.max(1, readCount);
+    Long requestedBytes = settings.batchSizeBytes();
+    int slotCount = Math.max(1, settings.slotCount());
+    long count;
+    if (requestedBytes != null) {
+      count =
+          Math.max(
+              divideUp(storedBytes, Math.max(MINIMUM_READ_BYTES, requestedBytes)),
+              Math.min(
+                  slotCount,
+                  divideUp(sizeBytes, Math.max(1, Math.min(MINIMUM_BATCH_BYTES, requestedBytes)))));
+    } else {
+      long requiredCount =
+          divideUp(
+              sizeBytes,
+              Math.min(
+                  MAXIMUM_BATCH_BYTES, Math.max(USUAL_BATCH_BYTES, reads * TARGET_READ_BYTES)));
+      long usefulCount =
+          Math.min(
+              sizeBytes / MINIMUM_BATCH_BYTES,
+              Math.max(NEGLIGIBLE_READ_COUNT, sizeBytes / MINIMUM_READ_BYTES) / reads);
+      count =
+          Math.max(
+              requiredCount, Math.min(usefulCount, divideUp(requiredCount, slotCount) * slotCount));
+    }
+    return (int) Math.max(1, Math.min(MAXIMUM_PARTITION_COUNT, count));
+  }
+
+  /**
+   * Returns the partition count of an exchange that may reach {@code sizeBytes}. It is the slot
+   * count times a power of two, so that the partitions of a join's sides have common bounds.
+   */
+  int choosePartitionCount(long sizeBytes, int producerCount) {
+    int batchCount = chooseBatchCount(sizeBytes, 0, producerCount);
+    int minimumCount =
+        Math.max(
+            batchCount, Math.min(PARTITIONS_PER_BATCH * batchCount, MAXIMUM_SPARE_PARTITION_COUNT));
+    int count = Math.max(1, settings.slotCount());
+    while (count < minimumCount) {
+      count *= 2;
+    }
+    while (count / 2 >= minimumCount) {
+      count /= 2;
+    }
+    return Math.min(MAXIMUM_PARTITION_COUNT, count);
+  }
+
+  /**
+   * Returns {@code stage} with the partition count for an output of at most {@code outputBytes}.
+   */
+  StagePlan assignPartitionCount(StagePlan stage, long outputBytes, int batchCount) {
+    return stage.sink() instanceof ExchangeSink sink && !sink.keyColumns().isEmpty()
+        ? stage.withSink(sink.withPartitionCount(choosePartitionCount(outputBytes, batchCount)))
+        : stage;
+  }
+
+  static long divideUp(long dividend, long divisor) {
+    return -Math.floorDiv(-dividend, divisor);
+  }
+}

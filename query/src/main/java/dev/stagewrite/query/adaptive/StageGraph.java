@@ -1,0 +1,101 @@
+package dev.stagewrite.query.adaptive;
+
+import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.query.exchange.ExchangeSizes;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A query as the protocol stores it.
+ *
+ * @param plan the {@code producer} of the job's definition, with partition counts
+ */
+public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
+  /** Keeps sums of estimates from overflowing. */
+  private static final long MAXIMUM_ESTIMATE_BYTES = 1L << 48;
+
+  /**
+   * Defines the stages of a job.
+   *
+   * @param scanBatches for each stage, the batches that read its SPLIT scans; none without such
+   *     scans
+   * @param isAdaptive whether measured sizes decide the batches that read an exchange; otherwise
+   *     the plan's estimates do, now
+   */
+  public static StageGraph of(
+      QueryPlan plan, List<List<BatchDescription>> scanBatches, boolean isAdaptive) {
+    ExchangeSizer sizer = new ExchangeSizer(plan.sizing());
+    List<StagePlan> stagePlans = new ArrayList<>();
+    List<StageDefinition> definitions = new ArrayList<>();
+    List<ExchangeSizes> estimates = new ArrayList<>();
+    for (StagePlan stage : plan.stages()) {
+      List<BatchDescription> described = scanBatches.get(definitions.size());
+      List<BatchDescription> batches = new ArrayList<>(described);
+      batches.addAll(
+          ExchangeDivider.divideSources(
+              sizer, stage, described.size(), source -> estimates.get(source.producerStage())));
+      // Too few partitions would limit the consumers' parallelism, and unused ones cost little.
+      StagePlan sized =
+          sizer.assignPartitionCount(
+              stage,
+              Math.max(
+                  limitEstimate(stage.estimatedOutputBytes()),
+                  batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum()),
+              batches.size());
+      stagePlans.add(sized);
+      estimates.add(estimateSizes(sized, batches.size()));
+      List<Integer> dependencies =
+          stage.listExchanges().stream()
+              .map(ExchangeSource::producerStage)
+              .distinct()
+              .sorted()
+              .toList();
+      boolean isPublished = stage.sink() instanceof TableSink;
+      int groupCount =
+          stage.listExchanges(ReadMode.SPLIT).size()
+              + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
+      definitions.add(
+          isAdaptive && groupCount > 0
+              ? StageDefinition.ofAdaptive(
+                  described,
+                  described.size()
+                      + groupCount
+                          * ExchangeDivider.MAXIMUM_COUNT_FACTOR
+                          * ExchangeSizer.MAXIMUM_PARTITION_COUNT,
+                  dependencies,
+                  isPublished)
+              : StageDefinition.ofFixed(batches, dependencies, isPublished));
+    }
+    return new StageGraph(plan.withStages(stagePlans), definitions);
+  }
+
+  private static long limitEstimate(long sizeBytes) {
+    return Math.max(0, Math.min(MAXIMUM_ESTIMATE_BYTES, sizeBytes));
+  }
+
+  private static ExchangeSizes estimateSizes(StagePlan stage, int batchCount) {
+    long sizeBytes = limitEstimate(stage.estimatedOutputBytes());
+    long[] producerBytes = spreadBytes(sizeBytes, batchCount);
+    return new ExchangeSizes(
+        producerBytes,
+        spreadBytes(
+            sizeBytes, stage.sink() instanceof ExchangeSink sink ? sink.partitionCount() : 1),
+        0,
+        0,
+        range -> spreadBytes(range.sizeBytes(), batchCount));
+  }
+
+  private static long[] spreadBytes(long sizeBytes, int count) {
+    long[] sizes = new long[count];
+    Arrays.fill(sizes, ExchangeSizer.divideUp(sizeBytes, count));
+    return sizes;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.stagewrite.query.exchange;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.exchange.block.BlockFile;
+import dev.stagewrite.query.input.ScratchFile;
+import dev.stagewrite.query.plan.ExchangeRange;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.StagePlan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Copies a batch's segments from the objects of their producers to one local file. Thread-safe. */
+public final class ExchangeFetcher {
+  static final int REQUEST_CONCURRENCY = 16;
+
+  private final Environment environment;
+  private final ExchangeIndex index;
+  private final Path scratchRoot;
+
+  /** Keeps files that do not fit in memory below {@code scratchRoot}. */
+  public ExchangeFetcher(Job job, ExchangeIndex index, Path scratchRoot) {
+    this.environment = job.getTable().getEnvironment();
+    this.index = index;
+    this.scratchRoot = scratchRoot;
+  }
+
+  /**
+   * Fetches and verifies the segments that hold {@code range}, with one request for each producer.
+   * {@code checkCancellation} runs before each request and may throw.
+   */
+  public FetchedExchange fetchRange(
+      ExchangeSource source, ExchangeRange range, Runnable checkCancellation) {
+    List<ObjectRange> objects = index.findSegments(source.producerStage(), source.mode(), range);
+    if (objects.isEmpty()) {
+      return FetchedExchange.EMPTY;
+    }
+    long[] offsets = new long[objects.size() + 1];
+    for (int position = 0; position < objects.size(); position++) {
+      offsets[position + 1] = offsets[position] + objects.get(position).sumSizeBytes();
+    }
+    long sizeBytes = offsets[objects.size()];
+    if (source.mode() == ReadMode.WHOLE && sizeBytes > StagePlan.WHOLE_SOURCE_LIMIT_BYTES) {
+      throw StagewriteException.of(
+          ErrorCode.DATA_ERROR,
+          "One batch would have to read the whole result of query stage %d. It has %d bytes, and the limit is %d. Rewrite the part of the query that cannot be divided, which --dry-run shows",
+          source.producerStage(),
+          sizeBytes,
+          StagePlan.WHOLE_SOURCE_LIMIT_BYTES);
+    }
+    long rowCount =
+        objects.stream()
+            .flatMap(object -> object.segments().stream())
+            .mapToLong(Segment::rowCount)
+            .sum();
+    try {
+      ScratchFile file =
+          writeFile(
+              sizeBytes,
+              sink ->
+                  environment
+                      .parallelism()
+                      .limitTo(REQUEST_CONCURRENCY)
+                      .forEachIndex(
+                          objects.size(),
+                          position -> {
+                            checkCancellation.run();
+                            objects
+                                .get(position)
+                                .readSegments(
+                                    environment.store(),
+                                    (offset, data) -> sink.write(offsets[position] + offset, data));
+                          }));
+      return new FetchedExchange(new BlockFile(file.getPath(), sizeBytes, rowCount), file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot store the rows of stage "
+              + source.producerStage()
+              + " in "
+              + scratchRoot
+              + ": "
+              + e,
+          e);
+    }
+  }
+
+  private ScratchFile writeFile(long sizeBytes, Consumer<RangeSink> writer) throws IOException {
+    Optional<ScratchFile> memoryFile = ScratchFile.allocateInMemory(sizeBytes);
+    ScratchFile file =
+        memoryFile.isPresent()
+            ? memoryFile.get()
+            : ScratchFile.allocateOnDisk(scratchRoot, sizeBytes);
+    try (FileChannel channel = file.openChannel()) {
+      writer.accept(file.createSink(channel));
+      return file;
+    } catch (IOException | RuntimeException e) {
+      file.deleteFile();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.stagewrite.query.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.exchange.block.BlockInput;
+import dev.stagewrite.query.exchange.block.BlockOutput;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The {@code producer} of the fragment record of a batch that wrote to an exchange.
+ *
+ * @param indexCount one more than the highest index that a segment could have
+ * @param decodedBytes the size of the rows in DuckDB's vectors
+ * @param digest a hash of the rows, by which another attempt's output can stand in for this one
+ * @param encodedSegments for each segment its index, length, row count and CRC32C, as varints
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record ExchangeOutput(int indexCount, long decodedBytes, String digest, byte[] encodedSegments) {
+  static ExchangeOutput of(int indexCount, long decodedBytes, long digest, List<Segment> segments) {
+    BlockOutput output = new BlockOutput();
+    for (Segment segment : segments) {
+      output.writeVarint(segment.index());
+      output.writeVarint(segment.length());
+      output.writeVarint(segment.rowCount());
+      output.writeVarint(Integer.toUnsignedLong(segment.crc32c()));
+    }
+    return new ExchangeOutput(
+        indexCount, decodedBytes, Long.toHexString(digest), output.toByteArray());
+  }
+
+  static ExchangeOutput of(Fragment fragment) {
+    return Json.decodeTree(
+        requireNonNull(fragment.producer()),
+        ExchangeOutput.class,
+        "of batch " + fragment.batchIndex());
+  }
+
+  /** Returns the segments, which adjoin in index order. */
+  List<Segment> decodeSegments() {
+    List<Segment> segments = new ArrayList<>();
+    long offset = 0;
+    for (BlockInput input = new BlockInput(encodedSegments, 0); input.hasRemaining(); ) {
+      Segment segment =
+          new Segment(
+              (int) input.readVarint(),
+              offset,
+              input.readVarint(),
+              input.readVarint(),
+              (int) input.readVarint());
+      segments.add(segment);
+      offset += segment.length();
+    }
+    return segments;
+  }
+}

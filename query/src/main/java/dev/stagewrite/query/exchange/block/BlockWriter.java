@@ -1,0 +1,207 @@
+package dev.stagewrite.query.exchange.block;
+
+import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.output.ResultStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a query's rows by exchange partition. It buffers many chunks, so that a block has many
+ * rows even if there are thousands of partitions, and emits them as a run of blocks in partition
+ * order.
+ */
+public final class BlockWriter implements AutoCloseable {
+  /** DuckDB's vector size. */
+  static final int MAXIMUM_BLOCK_ROW_COUNT = 2048;
+
+  /** The block's length after this header, and its row count. */
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int MINIMUM_RUN_ROW_COUNT = 8 * MAXIMUM_BLOCK_ROW_COUNT;
+
+  /** A mean at which a partition rarely needs a second block in a run. */
+  private static final int PARTITION_ROW_COUNT = 1800;
+
+  /** A chunk of long values is appended in parts of about this size. */
+  private static final long SLICE_BYTES = 4 << 20;
+
+  private final RowType rowType;
+  private final List<ColumnBuffer> columns;
+  private final int partitionCount;
+  private final long bufferLimitBytes;
+  private final boolean isDigestOrdered;
+  private final Consumer<Run> consumer;
+  private final CodecContext context = new CodecContext();
+  private final BlockOutput output = new BlockOutput();
+  private int[] sliceRows = new int[0];
+  private int[] partitions = new int[0];
+  private int[] sortedRows = new int[0];
+  private long[] rowHashes = new long[0];
+  private int bufferedCount;
+  private long rowCount;
+  private long decodedBytes;
+  private long digest;
+
+  /**
+   * Blocks in partition order.
+   *
+   * @param bytes valid only during the consumer's call
+   * @param offsets where each partition's blocks start, and after the last the size of the run
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Run(byte[] bytes, int[] offsets, int[] rowCounts) {}
+
+  /**
+   * Creates a writer. If {@code partitionCount} is above 1, each chunk has one more column than
+   * {@code rowType}: a UBIGINT, whose range is divided evenly among the partitions.
+   */
+  public BlockWriter(
+      RowType rowType,
+      int partitionCount,
+      long bufferLimitBytes,
+      boolean isDigestOrdered,
+      Consumer<Run> consumer) {
+    this.rowType = rowType;
+    this.columns = rowType.createBuffers();
+    this.partitionCount = partitionCount;
+    this.bufferLimitBytes = bufferLimitBytes;
+    this.isDigestOrdered = isDigestOrdered;
+    this.consumer = consumer;
+  }
+
+  /** Runs {@code query}, and passes all its rows to the consumer. */
+  public void writeRows(ResultStream query) {
+    query.readChunks(this::appendChunk);
+    flushRun();
+  }
+
+  /** Returns the size of the rows in DuckDB's vectors. */
+  public long getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  /** Returns a hash of the rows that depends on neither their chunks nor their encoding. */
+  public long getDigest() {
+    return digest;
+  }
+
+  private void appendChunk(IntFunction<ByteBuffer> vectors, int size) {
+    if (size == 0) {
+      return;
+    }
+    if (rowCount + bufferedCount == 0) {
+      rowType.checkVectors(vectors);
+    }
+    long sizeBytes = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      sizeBytes += columns.get(index).bindVector(vectors.apply(index), size);
+    }
+    decodedBytes += sizeBytes;
+    ByteBuffer keyHashes =
+        partitionCount == 1
+            ? null
+            : NativeFunction.VECTOR_GET_DATA.callForBuffer(
+                vectors.apply(columns.size()), 8L * size);
+    int sliceSize = (int) Math.max(1, size / (sizeBytes / SLICE_BYTES + 1));
+    for (int start = 0; start < size; start += sliceSize) {
+      appendSlice(start, Math.min(sliceSize, size - start), keyHashes);
+    }
+  }
+
+  private void appendSlice(int start, int count, @Nullable ByteBuffer keyHashes) {
+    sliceRows = ColumnBuffer.ensureCapacity(sliceRows, count);
+    partitions = ColumnBuffer.ensureCapacity(partitions, bufferedCount + count);
+    for (int index = 0; index < count; index++) {
+      sliceRows[index] = start + index;
+    }
+    for (int index = 0; keyHashes != null && index < count; index++) {
+      partitions[bufferedCount + index] =
+          (int) (((keyHashes.getLong(8 * (start + index)) >>> 32) * partitionCount) >>> 32);
+    }
+    bufferedCount += count;
+    long bufferedBytes = 16L * bufferedCount;
+    for (ColumnBuffer column : columns) {
+      column.appendRows(sliceRows, count, false);
+      bufferedBytes += column.getSizeBytes();
+    }
+    if (bufferedBytes >= bufferLimitBytes
+        || bufferedCount >= Math.max(MINIMUM_RUN_ROW_COUNT, PARTITION_ROW_COUNT * partitionCount)) {
+      flushRun();
+    }
+  }
+
+  private void flushRun() {
+    if (bufferedCount == 0) {
+      return;
+    }
+    updateDigest();
+    int[] rowCounts = sortRows();
+    int[] offsets = new int[partitionCount + 1];
+    output.setSize(0);
+    int start = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int end = start + rowCounts[partition];
+      for (int first = start; first < end; first += MAXIMUM_BLOCK_ROW_COUNT) {
+        encodeBlock(first, Math.min(MAXIMUM_BLOCK_ROW_COUNT, end - first));
+      }
+      offsets[partition + 1] = output.getSize();
+      start = end;
+    }
+    consumer.accept(new Run(output.getBytes(), offsets, rowCounts));
+    columns.forEach(ColumnBuffer::clear);
+    rowCount += bufferedCount;
+    bufferedCount = 0;
+  }
+
+  private void updateDigest() {
+    rowHashes = ColumnBuffer.ensureCapacity(rowHashes, bufferedCount);
+    for (int row = 0; row < bufferedCount; row++) {
+      rowHashes[row] = isDigestOrdered ? ColumnBuffer.combineHash(0, rowCount + row) : 0;
+    }
+    columns.forEach(column -> column.hashRows(rowHashes));
+    long sum = 0;
+    for (int row = 0; row < bufferedCount; row++) {
+      sum += rowHashes[row];
+    }
+    digest += sum;
+  }
+
+  /**
+   * Fills {@link #sortedRows} by a stable counting sort, and returns each partition's row count.
+   */
+  private int[] sortRows() {
+    int[] rowCounts = new int[partitionCount];
+    for (int row = 0; row < bufferedCount; row++) {
+      rowCounts[partitions[row]]++;
+    }
+    int[] positions = new int[partitionCount];
+    for (int partition = 1; partition < partitionCount; partition++) {
+      positions[partition] = positions[partition - 1] + rowCounts[partition - 1];
+    }
+    sortedRows = ColumnBuffer.ensureCapacity(sortedRows, bufferedCount);
+    for (int row = 0; row < bufferedCount; row++) {
+      sortedRows[positions[partitions[row]]++] = row;
+    }
+    return rowCounts;
+  }
+
+  private void encodeBlock(int start, int count) {
+    int headerOffset = output.getSize();
+    output.reserveBytes(HEADER_BYTES);
+    output.setSize(headerOffset + HEADER_BYTES);
+    for (ColumnBuffer column : columns) {
+      column.encodeRows(sortedRows, start, count, output, context);
+    }
+    BlockOutput.INTS.set(
+        output.getBytes(), headerOffset, output.getSize() - headerOffset - HEADER_BYTES);
+    BlockOutput.INTS.set(output.getBytes(), headerOffset + Integer.BYTES, count);
+  }
+
+  @Override
+  public void close() {
+    context.close();
+  }
+}

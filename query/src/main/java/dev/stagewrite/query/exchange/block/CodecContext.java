@@ -1,0 +1,76 @@
+package dev.stagewrite.query.exchange.block;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import org.jspecify.annotations.Nullable;
+
+/** The temporary arrays and compression contexts that the columns of one thread share. */
+final class CodecContext implements AutoCloseable {
+  /** Below this size, building an entropy table costs more than it saves. */
+  private static final int MINIMUM_COMPRESSED_BYTES = 512;
+
+  private final BlockOutput text = new BlockOutput();
+  private long[] numbers = new long[0];
+  private @Nullable ZstdCompressCtx compressor;
+  private @Nullable ZstdDecompressCtx decompressor;
+
+  /** Returns an array of at least {@code count} elements, which is valid until the next call. */
+  long[] reserveNumbers(int count) {
+    numbers = ColumnBuffer.ensureCapacity(numbers, count);
+    return numbers;
+  }
+
+  /** Returns an empty buffer, which is valid until the next call. */
+  BlockOutput reserveText() {
+    text.setSize(0);
+    return text;
+  }
+
+  /** Appends the compressed size, which is 0 for uncompressed bytes, and then the bytes. */
+  void writeCompressed(BlockOutput source, BlockOutput output) {
+    int size = source.getSize();
+    int compressedSize = size;
+    if (size >= MINIMUM_COMPRESSED_BYTES) {
+      if (compressor == null) {
+        compressor = new ZstdCompressCtx().setLevel(1);
+      }
+      int bound = Math.toIntExact(Zstd.compressBound(size));
+      byte[] bytes = source.reserveBytes(bound);
+      compressedSize = compressor.compressByteArray(bytes, size, bound, bytes, 0, size);
+    }
+    boolean isCompressed = compressedSize < size;
+    output.writeVarint(isCompressed ? compressedSize : 0);
+    output.writeBytes(source.getBytes(), isCompressed ? size : 0, Math.min(size, compressedSize));
+  }
+
+  /** Appends to {@code target} the {@code size} bytes that {@link #writeCompressed} was given. */
+  void readCompressed(BlockInput input, int size, BlockOutput target) {
+    int compressedSize = (int) input.readVarint();
+    if (compressedSize == 0) {
+      target.writeBytes(input.getBytes(), input.skipBytes(size), size);
+      return;
+    }
+    if (decompressor == null) {
+      decompressor = new ZstdDecompressCtx();
+    }
+    decompressor.decompressByteArray(
+        target.reserveBytes(size),
+        target.getSize(),
+        size,
+        input.getBytes(),
+        input.skipBytes(compressedSize),
+        compressedSize);
+    target.setSize(target.getSize() + size);
+  }
+
+  @Override
+  public void close() {
+    if (compressor != null) {
+      compressor.close();
+    }
+    if (decompressor != null) {
+      decompressor.close();
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.stagewrite.query.exchange.block;
+
+import dev.stagewrite.query.engine.NativeFunction;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of one column, or of one child of a nested column, on the Java heap. A writer appends
+ * vectors and encodes blocks; a reader decodes blocks and fills a vector. This class handles NULLs.
+ */
+abstract class ColumnBuffer {
+  private static final long NULL_HASH = 0x2545f4914f6cdd1dL;
+
+  /** A set bit marks a NULL. */
+  private long[] nullBits = new long[0];
+
+  private boolean hasNulls;
+  private int count;
+  private long @Nullable [] vectorValidity;
+  private int[] selectedRows = new int[0];
+
+  static long[] ensureCapacity(long[] array, int length) {
+    return array.length >= length
+        ? array
+        : Arrays.copyOf(array, Math.max(length, array.length + array.length / 2));
+  }
+
+  static int[] ensureCapacity(int[] array, int length) {
+    return array.length >= length
+        ? array
+        : Arrays.copyOf(array, Math.max(length, array.length + array.length / 2));
+  }
+
+  /** Returns a hash that is a bijection of either argument while the other is fixed. */
+  static long combineHash(long hash, long value) {
+    long mixed = (hash ^ value) * 0xd6e8feb86659fd93L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0x9e3779b97f4a7c15L;
+    return (mixed ^ (mixed >>> 29)) + 1;
+  }
+
+  final int getCount() {
+    return count;
+  }
+
+  final boolean isNull(int row) {
+    return hasNulls && ((nullBits[row >>> 6] >>> row) & 1) != 0;
+  }
+
+  final boolean isValidInVector(int row) {
+    long[] validity = vectorValidity;
+    return validity == null || ((validity[row >>> 6] >>> row) & 1) != 0;
+  }
+
+  /**
+   * Selects the vector that {@link #appendRows} reads, and returns the size of its values in bytes.
+   */
+  final long bindVector(ByteBuffer vector, int size) {
+    vectorValidity = null;
+    if (size == 0) {
+      return 0;
+    }
+    if (NativeFunction.VECTOR_GET_VALIDITY.call(vector, (long) size) instanceof ByteBuffer mask) {
+      vectorValidity = new long[(size + 63) >>> 6];
+      mask.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(vectorValidity);
+    }
+    return bindValues(vector, size);
+  }
+
+  /** Appends the first {@code rowCount} of {@code rows} of the bound vector. Row -1 is NULL. */
+  final void appendRows(int[] rows, int rowCount, boolean mayHaveNullRows) {
+    nullBits = ensureCapacity(nullBits, ((count + rowCount) >>> 6) + 1);
+    appendValues(
+        mayHaveNullRows || vectorValidity != null ? markNulls(rows, rowCount) : rows, rowCount);
+    count += rowCount;
+  }
+
+  private int[] markNulls(int[] rows, int rowCount) {
+    selectedRows = ensureCapacity(selectedRows, rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      int row = rows[index];
+      if (row < 0 || !isValidInVector(row)) {
+        row = -1;
+        hasNulls = true;
+        nullBits[(count + index) >>> 6] |= 1L << (count + index);
+      }
+      selectedRows[index] = row;
+    }
+    return selectedRows;
+  }
+
+  final boolean hasNulls() {
+    return hasNulls;
+  }
+
+  /** Combines the value of every row into its element of {@code hashes}. */
+  final void hashRows(long[] hashes) {
+    hashValues(hashes);
+    if (hasNulls) {
+      for (int row = 0; row < count; row++) {
+        hashes[row] ^= NULL_HASH & -((nullBits[row >>> 6] >>> row) & 1);
+      }
+    }
+  }
+
+  /**
+   * Writes the NULL flags of {@code rowCount} of {@code rows} from {@code start}, then the other
+   * values.
+   */
+  final void encodeRows(
+      int[] rows, int start, int rowCount, BlockOutput output, CodecContext context) {
+    int validCount = rowCount;
+    long[] flags = context.reserveNumbers(rowCount);
+    if (hasNulls) {
+      selectedRows = ensureCapacity(selectedRows, rowCount);
+      validCount = 0;
+      for (int index = 0; index < rowCount; index++) {
+        int row = rows[start + index];
+        flags[index] = (nullBits[row >>> 6] >>> row) & 1;
+        selectedRows[validCount] = row;
+        validCount += 1 - (int) flags[index];
+      }
+    }
+    output.writeVarint(rowCount - validCount);
+    if (validCount < rowCount) {
+      output.writeNumbers(flags, rowCount);
+      encodeValues(selectedRows, 0, validCount, output, context);
+    } else {
+      encodeValues(rows, start, rowCount, output, context);
+    }
+  }
+
+  /**
+   * Appends {@code rowCount} rows that {@link #encodeRows} wrote. Unlike {@link #appendRows}, it
+   * stores no value for a NULL.
+   */
+  final void decodeRows(BlockInput input, int rowCount, CodecContext context) {
+    nullBits = ensureCapacity(nullBits, ((count + rowCount) >>> 6) + 1);
+    int nullCount = (int) input.readVarint();
+    if (nullCount > 0) {
+      hasNulls = true;
+      long[] flags = context.reserveNumbers(rowCount);
+      input.readNumbers(flags, 0, rowCount);
+      for (int index = 0; index < rowCount; index++) {
+        nullBits[(count + index) >>> 6] |= flags[index] << (count + index);
+      }
+    }
+    decodeValues(input, rowCount - nullCount, context);
+    count += rowCount;
+  }
+
+  /**
+   * Fills {@code size} rows of {@code vector} with the decoded rows.
+   *
+   * @param positions the vector's row for each decoded row, in ascending order; its other rows
+   *     become NULL. Null means that the rows correspond.
+   */
+  final void fillVector(
+      ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
+    if (size == 0) {
+      return;
+    }
+    if (!hasNulls && positions == null) {
+      fillValues(vector, size, null, context);
+      return;
+    }
+    selectedRows = ensureCapacity(selectedRows, count);
+    long[] validity = new long[(size + 63) >>> 6];
+    int validCount = 0;
+    for (int row = 0; row < count; row++) {
+      int position = positions == null ? row : positions[row];
+      long validBit = (~nullBits[row >>> 6] >>> row) & 1;
+      validity[position >>> 6] |= validBit << position;
+      selectedRows[validCount] = position;
+      validCount += (int) validBit;
+    }
+    fillValues(vector, size, selectedRows, context);
+    NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
+    NativeFunction.VECTOR_GET_VALIDITY
+        .callForBuffer(vector, (long) size)
+        .asLongBuffer()
+        .put(validity);
+  }
+
+  /** Removes all rows, and keeps the memory. */
+  final void clear() {
+    if (hasNulls) {
+      Arrays.fill(nullBits, 0);
+    }
+    hasNulls = false;
+    count = 0;
+    clearValues();
+  }
+
+  /** Returns the heap memory that the appended rows use. */
+  abstract long getSizeBytes();
+
+  abstract long bindValues(ByteBuffer vector, int size);
+
+  /** Stores a value for each row from {@link #getCount}; that of row -1 is always the same. */
+  abstract void appendValues(int[] rows, int rowCount);
+
+  abstract void hashValues(long[] hashes);
+
+  abstract void encodeValues(
+      int[] rows, int start, int rowCount, BlockOutput output, CodecContext context);
+
+  abstract void decodeValues(BlockInput input, int valueCount, CodecContext context);
+
+  /** {@code positions}, unless null, has the vector's row for each decoded value. */
+  abstract void fillValues(
+      ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context);
+
+  abstract void clearValues();
+}

@@ -1,0 +1,67 @@
+package dev.stagewrite.query.exchange.block;
+
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.LogicalTypes;
+import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.plan.ExchangeColumn;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBTableFunctionBindInfo;
+
+/** The columns of an exchange, as the types of one engine. */
+public final class RowType implements AutoCloseable {
+  private final List<ExchangeColumn> columns;
+  private final List<DuckDBLogicalType> types = new ArrayList<>();
+  private final List<VectorLayout> layouts = new ArrayList<>();
+
+  /** Resolves {@code columns}. No other statement of {@code engine} may be running. */
+  public RowType(Engine engine, List<ExchangeColumn> columns) {
+    this.columns = columns;
+    String sql =
+        columns.stream()
+            .map(ExchangeColumn::typedNull)
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    try (ResultStream result = new ResultStream(engine, sql)) {
+      result.readChunks(
+          (vectors, rowCount) -> {
+            for (int index = 0; index < columns.size(); index++) {
+              layouts.add(VectorLayout.of(vectors.apply(index)));
+              types.add(LogicalTypes.copyType(vectors.apply(index)));
+            }
+          });
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  List<ColumnBuffer> createBuffers() {
+    return layouts.stream().map(VectorLayout::createBuffer).toList();
+  }
+
+  /** Refuses vectors of other layouts, whose memory the buffers would misread. */
+  void checkVectors(IntFunction<ByteBuffer> vectors) {
+    for (int index = 0; index < layouts.size(); index++) {
+      VectorLayout layout = VectorLayout.of(vectors.apply(index));
+      if (!layout.equals(layouts.get(index))) {
+        throw new IllegalStateException(
+            columns.get(index) + " has " + layout + "; expected " + layouts.get(index));
+      }
+    }
+  }
+
+  void declareColumns(DuckDBTableFunctionBindInfo info) {
+    for (int index = 0; index < columns.size(); index++) {
+      info.addResultColumn(columns.get(index).name(), types.get(index));
+    }
+  }
+
+  @Override
+  public void close() {
+    types.forEach(DuckDBLogicalType::close);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.stagewrite.query.exchange.block;
+
+import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+
+import dev.stagewrite.query.engine.NativeFunction;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Strings in the two words of {@link dev.stagewrite.query.engine.StringLayout}, with an offset into
+ * {@link #heap} in place of a pointer. Equal strings share an entry until there are too many
+ * entries.
+ */
+final class StringDictionary {
+  private static final int MAXIMUM_DISTINCT_COUNT = 2048;
+  private static final int SLOT_COUNT = 4 * MAXIMUM_DISTINCT_COUNT;
+
+  private final BlockOutput heap = new BlockOutput();
+  private long[] words = new long[0];
+  private long[] hashes = new long[0];
+
+  /** An open-addressing table of entry indexes plus one. */
+  private final short[] slots = new short[SLOT_COUNT];
+
+  private int count;
+
+  int getCount() {
+    return count;
+  }
+
+  long getSizeBytes() {
+    return 3L * Long.BYTES * count + heap.getSize();
+  }
+
+  long[] getWords() {
+    return words;
+  }
+
+  long getHash(int entry) {
+    return hashes[entry];
+  }
+
+  /** Returns the entry of the string that has these two words in a vector. */
+  int addString(long first, long second) {
+    int length = (int) first;
+    boolean isInline = length <= MAXIMUM_INLINE_BYTES;
+    long hash =
+        ColumnBuffer.combineHash(
+            ColumnBuffer.combineHash(0, first), isInline ? second : copyToHeap(second, length));
+    if (count < MAXIMUM_DISTINCT_COUNT) {
+      int slot = (int) hash & (SLOT_COUNT - 1);
+      for (; slots[slot] != 0; slot = (slot + 1) & (SLOT_COUNT - 1)) {
+        int entry = slots[slot] - 1;
+        if (words[2 * entry] == first
+            && (isInline ? words[2 * entry + 1] == second : equalsCopy(entry, length))) {
+          return entry;
+        }
+      }
+      slots[slot] = (short) (count + 1);
+    }
+    words = ColumnBuffer.ensureCapacity(words, 2 * count + 2);
+    hashes = ColumnBuffer.ensureCapacity(hashes, count + 1);
+    words[2 * count] = first;
+    words[2 * count + 1] = isInline ? second : heap.getSize();
+    hashes[count] = hash;
+    if (!isInline) {
+      heap.setSize(heap.getSize() + length);
+    }
+    return count++;
+  }
+
+  /** Copies a string to the bytes after the heap's end, and returns its hash. */
+  private long copyToHeap(long address, int length) {
+    byte[] bytes = heap.reserveBytes(length);
+    int lastOffset = heap.getSize() + length - Long.BYTES;
+    NativeFunction.copyMemory(address, bytes, heap.getSize(), length);
+    long hash = 0;
+    for (int offset = heap.getSize(); offset < lastOffset; offset += Long.BYTES) {
+      hash +=
+          ColumnBuffer.combineHash(
+              (offset - lastOffset) * 0x9e3779b97f4a7c15L,
+              (long) BlockOutput.LONGS.get(bytes, offset));
+    }
+    return ColumnBuffer.combineHash(hash, (long) BlockOutput.LONGS.get(bytes, lastOffset));
+  }
+
+  private boolean equalsCopy(int entry, int length) {
+    int offset = (int) words[2 * entry + 1];
+    return Arrays.equals(
+        heap.getBytes(),
+        offset,
+        offset + length,
+        heap.getBytes(),
+        heap.getSize(),
+        heap.getSize() + length);
+  }
+
+  /**
+   * Writes the lengths of the first {@code entryCount} of {@code entries}, and then their bytes.
+   */
+  void encodeEntries(int[] entries, int entryCount, BlockOutput output, CodecContext context) {
+    long[] lengths = context.reserveNumbers(entryCount);
+    BlockOutput text = context.reserveText();
+    for (int index = 0; index < entryCount; index++) {
+      long first = words[2 * entries[index]];
+      long second = words[2 * entries[index] + 1];
+      int length = (int) first;
+      lengths[index] = length;
+      if (length <= MAXIMUM_INLINE_BYTES) {
+        byte[] bytes = text.reserveBytes(length);
+        BlockOutput.INTS.set(bytes, text.getSize(), (int) (first >>> 32));
+        BlockOutput.LONGS.set(bytes, text.getSize() + Integer.BYTES, second);
+        text.setSize(text.getSize() + length);
+      } else {
+        text.writeBytes(heap.getBytes(), (int) second, length);
+      }
+    }
+    output.writeVarint(entryCount);
+    output.writeNumbers(lengths, entryCount);
+    context.writeCompressed(text, output);
+  }
+
+  /** Appends the entries that {@link #encodeEntries} wrote. */
+  void decodeEntries(BlockInput input, CodecContext context) {
+    int entryCount = (int) input.readVarint();
+    long[] lengths = context.reserveNumbers(entryCount);
+    input.readNumbers(lengths, 0, entryCount);
+    long sizeBytes = 0;
+    for (int index = 0; index < entryCount; index++) {
+      sizeBytes += lengths[index];
+    }
+    int offset = heap.getSize();
+    context.readCompressed(input, Math.toIntExact(sizeBytes), heap);
+    byte[] bytes = heap.getBytes();
+    words = ColumnBuffer.ensureCapacity(words, 2 * (count + entryCount));
+    for (int index = 0; index < entryCount; index++) {
+      int length = (int) lengths[index];
+      long prefix =
+          (long) BlockOutput.LONGS.get(bytes, offset) & createByteMask(Math.min(length, 4));
+      words[2 * (count + index)] = length | (prefix << 32);
+      words[2 * (count + index) + 1] =
+          length > MAXIMUM_INLINE_BYTES
+              ? offset
+              : (long) BlockOutput.LONGS.get(bytes, offset + 4)
+                  & createByteMask(Math.max(0, length - 4));
+      offset += length;
+    }
+    count += entryCount;
+  }
+
+  /** Shifts twice, because one shift by 64 bits would change nothing. */
+  private static long createByteMask(int byteCount) {
+    return ~((-1L << (4 * byteCount)) << (4 * byteCount));
+  }
+
+  /**
+   * Gives the heap to {@code vector}, whose values are {@code data}, and turns offsets into
+   * pointers.
+   */
+  void transferHeap(ByteBuffer vector, ByteBuffer data) {
+    long address = 0;
+    for (int entry = 0; entry < count; entry++) {
+      if ((int) words[2 * entry] > MAXIMUM_INLINE_BYTES) {
+        if (address == 0) {
+          // The C API allocates only for a row, so all bytes are first assigned to row 0.
+          data.putInt(0, 0);
+          NativeFunction.VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, 0L, heap.toByteArray());
+          if (data.getInt(0) != heap.getSize()) {
+            throw new IllegalStateException(
+                "DuckDB refused " + heap.getSize() + " bytes of strings");
+          }
+          address = data.getLong(Long.BYTES);
+        }
+        words[2 * entry + 1] += address;
+      }
+    }
+  }
+
+  void clear() {
+    if (hashes.length > 0) {
+      Arrays.fill(slots, (short) 0);
+    }
+    heap.setSize(0);
+    count = 0;
+  }
+}

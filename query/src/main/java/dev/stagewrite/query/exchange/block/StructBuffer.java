@@ -1,0 +1,65 @@
+package dev.stagewrite.query.exchange.block;
+
+import dev.stagewrite.query.engine.NativeFunction;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A struct, or another type that DuckDB stores as one, such as a union. */
+final class StructBuffer extends ColumnBuffer {
+  private final List<ColumnBuffer> fields;
+
+  StructBuffer(List<ColumnBuffer> fields) {
+    this.fields = fields;
+  }
+
+  static ByteBuffer getField(ByteBuffer vector, long index) {
+    return NativeFunction.STRUCT_VECTOR_GET_CHILD.callForBuffer(vector, index);
+  }
+
+  @Override
+  long getSizeBytes() {
+    return fields.stream().mapToLong(ColumnBuffer::getSizeBytes).sum();
+  }
+
+  @Override
+  long bindValues(ByteBuffer vector, int size) {
+    long sizeBytes = 0;
+    for (int index = 0; index < fields.size(); index++) {
+      sizeBytes += fields.get(index).bindVector(getField(vector, index), size);
+    }
+    return sizeBytes;
+  }
+
+  @Override
+  void appendValues(int[] rows, int rowCount) {
+    fields.forEach(field -> field.appendRows(rows, rowCount, hasNulls()));
+  }
+
+  @Override
+  void hashValues(long[] hashes) {
+    fields.forEach(field -> field.hashRows(hashes));
+  }
+
+  @Override
+  void encodeValues(int[] rows, int start, int rowCount, BlockOutput output, CodecContext context) {
+    fields.forEach(field -> field.encodeRows(rows, start, rowCount, output, context));
+  }
+
+  @Override
+  void decodeValues(BlockInput input, int valueCount, CodecContext context) {
+    fields.forEach(field -> field.decodeRows(input, valueCount, context));
+  }
+
+  @Override
+  void fillValues(ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
+    for (int index = 0; index < fields.size(); index++) {
+      fields.get(index).fillVector(getField(vector, index), size, positions, context);
+    }
+  }
+
+  @Override
+  void clearValues() {
+    fields.forEach(ColumnBuffer::clear);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.exchange.block.BlockScanFunction;
+import dev.stagewrite.query.output.ResultStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the views of one batch's sources, and prepares a query of them. */
+final class BatchQuery {
+  private final BatchEngine engine;
+  private final List<String> statements = new ArrayList<>();
+  private final List<Object> signatures = new ArrayList<>();
+  private @Nullable String enumType;
+  private int exchangeCount;
+
+  BatchQuery(BatchEngine engine) {
+    this.engine = engine;
+  }
+
+  BatchEngine getEngine() {
+    return engine;
+  }
+
+  /** Runs {@code action} while the views of all {@code sources} can be read. */
+  void runWithViews(List<BatchSource> sources, Runnable action) {
+    if (sources.isEmpty()) {
+      action.run();
+    } else {
+      sources
+          .get(0)
+          .runWithView(this, () -> runWithViews(sources.subList(1, sources.size()), action));
+    }
+  }
+
+  void addView(String name, String sql) {
+    statements.add(Sql.formatView(name, sql));
+  }
+
+  /** Records the columns of a table function, without which a prepared query cannot be reused. */
+  void addSignature(Object signature) {
+    signatures.add(signature);
+  }
+
+  /** Returns a table function that no other view of the batch uses. */
+  BlockScanFunction reserveExchangeFunction() {
+    return engine.getExchangeFunction(exchangeCount++);
+  }
+
+  /** Returns the ENUM type that an earlier view gave its candidate columns, if any. */
+  @Nullable String getEnumType() {
+    return enumType;
+  }
+
+  void setEnumType(String enumType) {
+    this.enumType = enumType;
+  }
+
+  /** Creates the views and prepares {@code sql}, unless the engine's last batch had the same. */
+  ResultStream prepareQuery(String sql) {
+    return engine.prepareQuery(new BatchEngine.Preparation(statements, signatures, sql));
+  }
+}

@@ -1,0 +1,20 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.core.StagewriteException;
+
+/** The fetched rows of one source of a batch. */
+interface BatchSource extends AutoCloseable {
+  /** Adds this source's view to {@code query}, and runs {@code statements} while it can be read. */
+  void runWithView(BatchQuery query, Runnable statements);
+
+  /**
+   * Returns an error that names the input file that caused {@code failure}, or else {@code
+   * failure}.
+   */
+  default StagewriteException explainFailure(StagewriteException failure) {
+    return failure;
+  }
+
+  @Override
+  void close();
+}

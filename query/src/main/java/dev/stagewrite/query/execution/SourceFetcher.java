@@ -1,0 +1,127 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.query.exchange.ExchangeFetcher;
+import dev.stagewrite.query.exchange.ExchangeIndex;
+import dev.stagewrite.query.exchange.ExchangeWriter;
+import dev.stagewrite.query.exchange.FetchedExchange;
+import dev.stagewrite.query.exchange.ParquetExchange;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.ExchangeRange;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.JobStages;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StageSource;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the sources of a job's batches. A WHOLE source of a stage with several batches is fetched
+ * once, and kept until this fetcher is closed. Thread-safe.
+ */
+final class SourceFetcher implements AutoCloseable {
+  private final JobStages stages;
+  private final QueryPlan plan;
+  private final ScratchSpace scratchSpace;
+  private final InputFetcher inputFetcher;
+  private final ExchangeFetcher exchangeFetcher;
+  private final ParquetExchange parquetExchange;
+  private final Map<StageSource, SharedSource> sharedSources = new ConcurrentHashMap<>();
+
+  private final class SharedSource {
+    private @Nullable BatchSource fetched;
+
+    synchronized BatchSource fetchOnce(StageSource source, Runnable checkCancellation) {
+      if (fetched == null) {
+        fetched = fetchSource(source, BatchDescription.EMPTY, checkCancellation);
+      }
+      return fetched;
+    }
+
+    synchronized void close() {
+      if (fetched != null) {
+        fetched.close();
+      }
+    }
+  }
+
+  SourceFetcher(JobStages stages, Path scratchRoot, ScratchSpace scratchSpace) {
+    Job job = stages.getJob();
+    this.stages = stages;
+    this.plan = stages.getPlan();
+    this.scratchSpace = scratchSpace;
+    this.inputFetcher =
+        new InputFetcher(job.getTable().getEnvironment(), scratchRoot, job::getAttachment);
+    this.exchangeFetcher = new ExchangeFetcher(job, new ExchangeIndex(stages), scratchRoot);
+    this.parquetExchange = new ParquetExchange(job);
+  }
+
+  /** Returns a WHOLE source, which the caller must not close. */
+  BatchSource fetchShared(StageSource source, Runnable checkCancellation) {
+    return sharedSources
+        .computeIfAbsent(source, unused -> new SharedSource())
+        .fetchOnce(source, checkCancellation);
+  }
+
+  /** Returns the rows of {@code source} that {@code batch} reads. The caller closes them. */
+  BatchSource fetchSource(StageSource source, BatchDescription batch, Runnable checkCancellation) {
+    if (source instanceof ExchangeSource exchange) {
+      return fetchExchange(exchange, batch, checkCancellation);
+    }
+    ScanSource scan = (ScanSource) source;
+    PinnedInput input = plan.getInput(scan.inputName());
+    return scan.mode() == ReadMode.WHOLE
+        ? new WholeScan(inputFetcher, input, scan)
+        : new SplitScan(
+            inputFetcher,
+            input,
+            scan,
+            batch.splits().getOrDefault(scan.viewName(), BatchInput.of(List.of())));
+  }
+
+  private BatchSource fetchExchange(
+      ExchangeSource source, BatchDescription batch, Runnable checkCancellation) {
+    ExchangeSink sink = stages.readSink(source);
+    ExchangeRange range =
+        source.mode() == ReadMode.WHOLE
+            ? ExchangeRange.ofAll(stages.readBatchCount(source.producerStage()))
+            : batch.ranges().get(source.viewName());
+    if (range == null) {
+      return new ExchangeScan(plan, source, sink, FetchedExchange.EMPTY, null);
+    }
+    if (sink.isParquet()) {
+      return new ParquetExchangeScan(
+          source.viewName(),
+          scratchSpace,
+          files ->
+              ExchangeScan.formatView(
+                  plan,
+                  source,
+                  sink,
+                  parquetExchange.fetchPartition(sink, range.firstPart(), files)));
+    }
+    boolean hasOtherRows =
+        source.mode() == ReadMode.PARTITIONED && !range.isAlignedWith(sink.partitionCount());
+    return new ExchangeScan(
+        plan,
+        source,
+        sink,
+        exchangeFetcher.fetchRange(source, range, checkCancellation),
+        hasOtherRows ? ExchangeWriter.formatRangeCondition(sink, range) : null);
+  }
+
+  @Override
+  public void close() {
+    sharedSources.values().forEach(SharedSource::close);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.FirstRankWindow;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.EnumColumns;
+import dev.stagewrite.query.input.scan.FunctionScan;
+import dev.stagewrite.query.input.scan.OutrankedRows;
+import dev.stagewrite.query.input.scan.RowFilter;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.ScanSource;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One batch's files of a SPLIT scan. Their reader follows from the plan and the files alone. */
+final class SplitScan implements BatchSource {
+  /** Below this size, planning the query costs about as much as running it. */
+  private static final long SMALL_INPUT_BYTES = 1_000_000;
+
+  private final ScanSource source;
+  private final PinnedInput input;
+  private final BatchInput split;
+  private final FetchedInput files;
+  private @Nullable FunctionScan functionScan;
+
+  SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
+    this.source = source;
+    this.input = input;
+    this.split = split;
+    this.files = InputViews.fetchColumns(fetcher, input, source, split.files());
+  }
+
+  long getSizeBytes() {
+    return split.sumSizeBytes();
+  }
+
+  /**
+   * Lets the scan function read the files where it is faster than DuckDB's reader: if it filters
+   * rows or returns ENUMs, or if the batch is so small that sharing a prepared query matters. An
+   * engine has one such function, so this may be called for only one scan of a batch.
+   *
+   * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
+   */
+  ScanReader chooseReader(@Nullable FirstRankWindow window, Supplier<Set<String>> otherLabels) {
+    FunctionScan scan = FunctionScan.findScan(files, listKeyFilters()).orElse(null);
+    if (scan == null) {
+      return ScanReader.DUCKDB;
+    }
+    if (window != null) {
+      OutrankedRows.skipRows(scan.file(), window);
+    }
+    if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
+      scan.selectEnumColumns(source.enumCandidates(), otherLabels.get());
+    }
+    if (getSizeBytes() > SMALL_INPUT_BYTES
+        && window == null
+        && !scan.file().isFasterThanDuckDb(scan.filters())) {
+      return ScanReader.DUCKDB;
+    }
+    functionScan = scan;
+    return scan.file().getEnumColumns().labels().isEmpty()
+        ? ScanReader.FUNCTION
+        : ScanReader.FUNCTION_WITH_ENUMS;
+  }
+
+  @Override
+  public void runWithView(BatchQuery query, Runnable statements) {
+    FunctionScan scan = functionScan;
+    if (scan == null) {
+      addView(query, files.getSelectSql());
+      statements.run();
+      return;
+    }
+    addView(query, scan.formatSelect());
+    query.addSignature(scan.file().getSignature());
+    List<String> labels = scan.file().getEnumColumns().labels();
+    if (!labels.isEmpty()) {
+      query.setEnumType(Sql.formatEnumType(labels));
+    }
+    query.getEngine().getScanFunction().runWithFile(scan.file(), scan.filters(), statements);
+  }
+
+  private void addView(BatchQuery query, String rowsSql) {
+    KeyRange keyRange = split.keyRange();
+    query.addView(
+        source.viewName(),
+        InputViews.formatSelect(
+            input,
+            source.columns(),
+            keyRange == null
+                ? rowsSql
+                : "FROM (" + rowsSql + ") WHERE " + keyRange.formatCondition()));
+  }
+
+  /** Returns the bounds of the key range. NULL is left to the view. */
+  private List<RowFilter> listKeyFilters() {
+    List<RowFilter> filters = new ArrayList<>();
+    KeyRange keyRange = split.keyRange();
+    for (Column column : input.columns()) {
+      if (keyRange == null || !keyRange.column().equals(column.name())) {
+        continue;
+      }
+      if (keyRange.lowerBound() != null) {
+        filters.add(
+            new RowFilter(
+                column,
+                InputFilter.Operator.GE,
+                List.of(BigDecimal.valueOf(keyRange.lowerBound())),
+                true));
+      }
+      if (keyRange.upperBound() != null) {
+        filters.add(
+            new RowFilter(
+                column,
+                InputFilter.Operator.LT,
+                List.of(BigDecimal.valueOf(keyRange.upperBound())),
+                true));
+      }
+    }
+    return filters;
+  }
+
+  @Override
+  public StagewriteException explainFailure(StagewriteException failure) {
+    return files.explainFailure(failure);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+}

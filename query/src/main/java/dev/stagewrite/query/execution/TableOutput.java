@@ -1,0 +1,80 @@
+package dev.stagewrite.query.execution;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.output.EncodedFile;
+import dev.stagewrite.query.output.FileOptions;
+import dev.stagewrite.query.output.ResultWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an attempt's rows as data files. */
+final class TableOutput implements BatchSink {
+  private static final long MAXIMUM_WAITING_BYTES = 64_000_000;
+
+  /** The buffers of a tiny file take several times its size. */
+  private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
+
+  private final Job job;
+  private final Attempt attempt;
+  private final String sql;
+  private final long targetFileSizeBytes;
+  private final Runnable checkCancellation;
+  private final List<EncodedFile> waitingFiles = new ArrayList<>();
+  private final AtomicLong sizeBytes = new AtomicLong();
+  private long waitingBytes;
+
+  TableOutput(
+      Job job, Attempt attempt, String sql, long targetFileSizeBytes, Runnable checkCancellation) {
+    this.job = job;
+    this.attempt = attempt;
+    this.sql = sql;
+    this.targetFileSizeBytes = targetFileSizeBytes;
+    this.checkCancellation = checkCancellation;
+  }
+
+  @Override
+  public void computeOutput(BatchQuery query) {
+    ResultWriter.encodeResult(
+        query.prepareQuery(sql), FileOptions.of(job, targetFileSizeBytes), this::addFile);
+  }
+
+  /** Keeps a file for the stage phase, unless so much is waiting that the heap could run out. */
+  private void addFile(EncodedFile file) {
+    sizeBytes.addAndGet(file.payload().getSizeBytes());
+    waitingBytes += file.payload().getSizeBytes();
+    waitingFiles.add(file);
+    if (waitingFiles.size() == MAXIMUM_WAITING_FILE_COUNT || waitingBytes > MAXIMUM_WAITING_BYTES) {
+      uploadFiles();
+    }
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return sizeBytes.get();
+  }
+
+  @Override
+  public @Nullable JsonNode uploadFiles() {
+    job.getTable()
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            waitingFiles,
+            file -> {
+              checkCancellation.run();
+              file.upload(attempt);
+            });
+    close();
+    return null;
+  }
+
+  @Override
+  public void close() {
+    waitingFiles.clear();
+    waitingBytes = 0;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.stagewrite.query.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.exchange.block.BlockFile;
+import dev.stagewrite.query.exchange.block.BlockScanFunction;
+import dev.stagewrite.query.exchange.block.RowType;
+import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the rows of a query with those that an exchange object of it gives back. */
+class BlockRoundTripTest {
+  @TempDir private Path directory;
+  private Engine engine;
+  private ScratchSpace scratchSpace;
+
+  @BeforeEach
+  void startEngine() {
+    engine = new Engine(directory, 1);
+    scratchSpace = ScratchSpace.open(directory);
+  }
+
+  @AfterEach
+  void stopEngine() {
+    engine.close();
+    scratchSpace.close();
+  }
+
+  @Test
+  void keepsExtremeValuesOfEveryType() throws IOException {
+    engine.execute("CREATE TABLE extremes AS FROM test_all_types()");
+    BlockScanFunction function = new BlockScanFunction(engine, 0);
+    for (Column column : engine.describeQuery("FROM extremes")) {
+      String name = Sql.quoteIdentifier(column.name());
+      for (String value : List.of("%s", "{'a': [%1$s, NULL, %1$s]}")) {
+        assertRoundTrip(
+            function,
+            "SELECT range AS i, " + value.formatted(name) + " AS v FROM range(20), extremes",
+            1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(hash(i) >> (i // 2048 * 7 % 64)::UBIGINT)",
+        "9223372036854775807 - i * i",
+        "(i - 3000)::HUGEINT * 18446744073709551617",
+        "['-nan', 'nan', '-0.0', '0.0', 'inf'][i % 5 + 1]::DOUBLE",
+        "to_months((i % 30 - 15)::INT) + to_microseconds(-i)",
+        "repeat('é', i % 17)",
+        "md5(i::VARCHAR)[1:i % 33]",
+        "unhex(md5((i % 100)::VARCHAR))",
+        "[CASE WHEN x % 3 > 0 THEN {'s': repeat('x', x), 'l': range(x % 4)} END FOR x IN range(i % 20)]",
+        "MAP {i::VARCHAR: [i, NULL]::BIGINT[2], 'k': NULL}",
+        "CASE WHEN i % 2 = 0 THEN i::UNION(n BIGINT, s VARCHAR) ELSE md5(i::VARCHAR)::UNION(n BIGINT, s VARCHAR) END",
+        "{'a': i, 'b': [to_days(i::INT)]}::VARIANT",
+        "(i, 'a')",
+        "i::BIGNUM",
+        "json_object('i', i)"
+      })
+  void keepsValuesAcrossBlocksAndRuns(String value) throws IOException {
+    BlockScanFunction function = new BlockScanFunction(engine, 0);
+    for (int partitionCount : List.of(1, 7, 3000)) {
+      assertRoundTrip(
+          function,
+          "SELECT i, CASE WHEN i < 5000 OR hash(i) % 5 > 0 THEN "
+              + value
+              + " END AS v FROM range(12000) t(i)",
+          partitionCount);
+    }
+  }
+
+  @Test
+  void keepsStringsThatAreLargerThanTheBuffer() throws IOException {
+    assertRoundTrip(
+        new BlockScanFunction(engine, 0),
+        "SELECT i, repeat(md5(i::VARCHAR), 320000) AS v FROM range(4) t(i)",
+        2);
+  }
+
+  @Test
+  void digestDependsOnOrderOnlyIfConsumersMay() {
+    String ascending = "SELECT i, [i::VARCHAR, NULL] AS v FROM range(5000) t(i)";
+    String descending = ascending + " ORDER BY i DESC";
+    assertThat(computeDigest(ascending, Reproducibility.SAME_ROWS))
+        .isEqualTo(computeDigest(descending, Reproducibility.SAME_ROWS))
+        .isNotEqualTo(computeDigest(ascending.replace("NULL", "''"), Reproducibility.SAME_ROWS));
+    assertThat(computeDigest(ascending, Reproducibility.SAME_ORDER))
+        .isEqualTo(
+            computeDigest("FROM (" + descending + ") ORDER BY i", Reproducibility.SAME_ORDER))
+        .isNotEqualTo(computeDigest(descending, Reproducibility.SAME_ORDER));
+  }
+
+  private String computeDigest(String sql, Reproducibility reproducibility) {
+    ExchangeSink sink = createSink(sql, 4);
+    try (RowType rowType = new RowType(engine, sink.columns())) {
+      return writeRows(sql, sink, rowType, reproducibility)
+          .description()
+          .required("digest")
+          .asText();
+    }
+  }
+
+  private void assertRoundTrip(BlockScanFunction function, String sql, int partitionCount)
+      throws IOException {
+    ExchangeSink sink = createSink(sql, partitionCount);
+    try (RowType rowType = new RowType(engine, sink.columns())) {
+      ExchangeFile file = writeRows(sql, sink, rowType, Reproducibility.NONE);
+      Path path = directory.resolve("blocks");
+      try (FileChannel channel =
+          FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        channel.write(file.payload().getBuffers().toArray(ByteBuffer[]::new));
+      }
+      List<String> expected = listRows(sql, partitionCount);
+      function.runWithFile(
+          rowType,
+          new BlockFile(path, file.payload().getSizeBytes(), file.rowCount()),
+          1,
+          () ->
+              assertThat(listRows(function.formatSelect(), partitionCount))
+                  .as(sql)
+                  .isEqualTo(expected));
+      file.cleanup().run();
+    }
+  }
+
+  private List<String> listRows(String sql, int partitionCount) {
+    return engine.query(
+        "SELECT concat_ws('|', i, md5(typeof(v)), v::VARCHAR) FROM ("
+            + sql
+            + ")"
+            + (partitionCount > 1 ? " ORDER BY i" : ""),
+        row -> row.getString(1));
+  }
+
+  private static ExchangeSink createSink(String sql, int partitionCount) {
+    return new ExchangeSink(
+            List.of(
+                new ExchangeColumn("i", "NULL::BIGINT"),
+                new ExchangeColumn("v", "(SELECT v FROM (" + sql + ") LIMIT 0)")),
+            List.of("i"))
+        .withPartitionCount(partitionCount);
+  }
+
+  private ExchangeFile writeRows(
+      String sql, ExchangeSink sink, RowType rowType, Reproducibility reproducibility) {
+    try (ResultStream query = new ResultStream(engine, ExchangeWriter.formatQuery(sink, sql))) {
+      return ExchangeWriter.writeRows(
+          query,
+          rowType,
+          new StagePlan(sql, "", List.of(), sink, 0, 0, reproducibility, true, StageHints.NONE),
+          scratchSpace,
+          300_000);
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.stagewrite.query.execution;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.adaptive.StageGraph;
+import dev.stagewrite.query.analysis.QueryClass;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.output.OutputTypes;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.Session;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.StageSink;
+import dev.stagewrite.query.plan.StageSource;
+import dev.stagewrite.query.plan.TableSink;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.TableMetadata;
+
+/** Builds a job from hand-written query stages, on an in-memory store. */
+final class GraphFixture {
+  private static final Session SESSION = new Session("UTC", 0);
+
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final Table table =
+      Table.at(Environment.of(store), Location.parse("s3://warehouse/table"));
+  private final Path directory;
+  private final List<StagePlan> stages = new ArrayList<>();
+  private final List<List<BatchDescription>> scanBatches = new ArrayList<>();
+  private final Map<String, PinnedInput> inputs = new TreeMap<>();
+
+  /** The statements that define every view and stage over whole inputs. */
+  private final List<String> referenceViews = new ArrayList<>();
+
+  GraphFixture(Path directory) {
+    this.directory = directory;
+  }
+
+  InMemoryObjectStore getStore() {
+    return store;
+  }
+
+  /**
+   * Stores the rows of {@code sql} as {@code fileCount} files, and returns a scan with a batch for
+   * each.
+   */
+  ScanSource addInput(String name, String sql, int fileCount) {
+    try (Engine engine = new Engine(directory, 1)) {
+      engine.execute("CREATE TABLE t AS " + sql);
+      List<InputFile> files = new ArrayList<>();
+      for (int index = 0; index < fileCount; index++) {
+        Path path = engine.getDirectory().resolve(index + ".parquet");
+        engine.execute(
+            "COPY (FROM t WHERE rowid * %s // (SELECT count(*) FROM t) = %s) TO %s"
+                .formatted(fileCount, index, Sql.quoteLiteral(path)));
+        Location location = Location.parse("s3://warehouse/" + name + "/" + index + ".parquet");
+        Payload content = Payload.ofFile(path);
+        store.putObject(location, content, WriteCondition.NONE);
+        files.add(new InputFile(location, content.getSizeBytes(), null));
+      }
+      PinnedInput input = PinnedInput.ofParquet(name, engine.describeQuery("FROM t"), files);
+      inputs.put(name, input);
+      referenceViews.add(Sql.formatView(name, sql));
+      return new ScanSource(
+          name, name, ReadMode.SPLIT, input.listColumnNames(), List.of(), List.of(), Set.of());
+    }
+  }
+
+  /** Adds a reproducible stage that writes to an exchange, and returns its index. */
+  int addStage(String sql, List<String> keyColumns, StageSource... sources) {
+    return addStage(sql, keyColumns, Reproducibility.SAME_ORDER, StageHints.NONE, sources);
+  }
+
+  int addStage(
+      String sql,
+      List<String> keyColumns,
+      Reproducibility reproducibility,
+      StageHints hints,
+      StageSource... sources) {
+    for (StageSource source : sources) {
+      if (source instanceof ExchangeSource exchange) {
+        referenceViews.add(
+            Sql.formatView(source.viewName(), stages.get(exchange.producerStage()).sql()));
+      }
+    }
+    try (Engine engine = openReference()) {
+      StageSink sink =
+          new ExchangeSink(
+              engine.describeQuery(sql).stream().map(ExchangeColumn::of).toList(), keyColumns);
+      stages.add(
+          new StagePlan(
+              sql,
+              "",
+              List.of(sources),
+              sink,
+              1000,
+              1000,
+              reproducibility,
+              reproducibility == Reproducibility.SAME_ORDER,
+              hints));
+    }
+    scanBatches.add(
+        stages.get(stages.size() - 1).listScans().stream()
+            .flatMap(
+                scan ->
+                    requireNonNull(inputs.get(scan.inputName())).files().stream()
+                        .map(
+                            file ->
+                                BatchDescription.of(scan.viewName(), BatchInput.of(List.of(file)))))
+            .toList());
+    return stages.size() - 1;
+  }
+
+  /** Opens a job that publishes the last stage. */
+  Job openJob(SizingSettings sizing, boolean isAdaptive) {
+    StagePlan last = stages.get(stages.size() - 1);
+    stages.set(stages.size() - 1, last.withSink(new TableSink()));
+    QueryPlan plan =
+        new QueryPlan(
+            last.sql(),
+            SESSION,
+            null,
+            inputs.values().stream().map(input -> input.withFiles(List.of())).toList(),
+            stages,
+            1 << 20,
+            List.of(),
+            sizing,
+            new QueryPlan.Summary(QueryClass.GLOBAL, "", "", List.of(), null));
+    StageGraph graph = StageGraph.of(plan, scanBatches, isAdaptive);
+    try (Engine engine = openReference()) {
+      TableDefinition definition =
+          SchemaAssigner.assignDefinition(
+              OutputTypes.toSchema(engine, last.sql()),
+              List.of(),
+              WriteMode.OVERWRITE,
+              Optional.empty());
+      return JobRunner.openJob(
+          table,
+          new JobDefinition(
+              WriteMode.OVERWRITE,
+              definition,
+              false,
+              true,
+              graph.stages(),
+              Json.MAPPER.valueToTree(graph.plan()),
+              Map.of(),
+              Map.of()));
+    }
+  }
+
+  /**
+   * Runs the batches that are left, commits, and compares the table with a run of each stage as one
+   * batch.
+   */
+  void finishAndCompare(Job job) {
+    JobRunner.runJob(job, directory, 1);
+    assertExpectedRows();
+  }
+
+  void assertExpectedRows() {
+    try (Engine engine = openReference()) {
+      assertThat(queryTable("SELECT t::VARCHAR FROM t ORDER BY 1"))
+          .isEqualTo(
+              engine.query(
+                  "SELECT t::VARCHAR FROM ("
+                      + stages.get(stages.size() - 1).sql()
+                      + ") t ORDER BY 1",
+                  row -> row.getString(1)));
+    }
+  }
+
+  /** Returns the first column of a query of the committed table {@code t}. */
+  List<String> queryTable(String sql) {
+    TableMetadata metadata = table.findHead().orElseThrow().metadata();
+    PinnedInput input =
+        PinnedInput.ofIceberg(
+            "t",
+            metadata.schema(),
+            SnapshotFiles.mapDataFiles(
+                table.getEnvironment(),
+                metadata,
+                metadata.currentSnapshot(),
+                file ->
+                    new InputFile(Location.parse(file.location()), file.fileSizeInBytes(), null)));
+    try (Engine engine = new Engine(directory, 1);
+        FetchedInput files =
+            new InputFetcher(table.getEnvironment(), directory)
+                .fetchInput(input, input.listColumnNames())) {
+      files.attachView(engine);
+      return engine.query(sql, row -> row.getString(1));
+    }
+  }
+
+  private Engine openReference() {
+    Engine engine = new Engine(directory, 1);
+    referenceViews.forEach(engine::execute);
+    return engine;
+  }
+}
