@@ -34,7 +34,7 @@ class PlanReuseTest {
         assertThatThrownBy(() -> runner.runBatch(1, () -> {}))
             .hasMessageContainingAll("Cannot read " + damaged, "column 'id'")
             .extracting(StagewriteException::getCodeOf)
-            .isEqualTo(ErrorCode.INVALID_INPUT);
+            .isEqualTo(ErrorCode.DATA_ERROR);
         assertThat(runner.runBatch(0, () -> {})).isPresent();
       }
     }
