@@ -3,6 +3,7 @@ package dev.stagewrite.core;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.zip.CRC32C;
 
 /** Content digests. */
 public final class Digests {
@@ -15,5 +16,12 @@ public final class Digests {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns the CRC32C of {@code content} from {@code offset}, as eight hexadecimal digits. */
+  public static String formatCrc32c(byte[] content, int offset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, offset, content.length - offset);
+    return HexFormat.of().toHexDigits((int) checksum.getValue());
   }
 }

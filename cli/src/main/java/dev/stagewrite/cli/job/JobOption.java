@@ -8,6 +8,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.table.Table;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
@@ -39,7 +40,12 @@ final class JobOption {
   <T> T applyUnlessEnded(Function<Job, T> action, Function<CommitResult, T> ifCommitted) {
     Table openedTable = openTable();
     JobStateMachine stateMachine = new JobStateMachine(openedTable, jobId);
-    JobState state = stateMachine.readState().state();
+    JobState state =
+        new StateReconciler(openedTable, jobId)
+            .reconcileState()
+            .observation()
+            .orElseGet(stateMachine::readState)
+            .state();
     if (!state.hasEnded()) {
       try {
         return action.apply(Job.load(openedTable, jobId, state));

@@ -14,6 +14,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -175,16 +176,17 @@ public final class TableCatalog {
   }
 
   private Optional<LoadedTable> readTable(Location location) {
-    return Table.at(environment, location)
-        .followPointer(
-            (pointer, metadataFile) ->
-                Optional.ofNullable(
-                    loadedTables
-                        .asMap()
-                        .computeIfAbsent(metadataFile, file -> readVersion(pointer, file))));
+    Table table = Table.at(environment, location);
+    return table.followPointer(
+        (pointer, metadataFile) ->
+            Optional.ofNullable(
+                loadedTables
+                    .asMap()
+                    .computeIfAbsent(metadataFile, file -> readVersion(table, pointer, file))));
   }
 
-  private @Nullable LoadedTable readVersion(StoredObject pointer, Location metadataFile) {
+  private @Nullable LoadedTable readVersion(
+      Table table, StoredObject pointer, Location metadataFile) {
     return environment
         .store()
         .getObject(metadataFile)
@@ -192,7 +194,7 @@ public final class TableCatalog {
             file ->
                 new LoadedTable(
                     new String(pointer.content(), UTF_8),
-                    encodeResponse(metadataFile, file.content())))
+                    encodeResponse(table, metadataFile, file.content())))
         .orElse(null);
   }
 
@@ -200,7 +202,8 @@ public final class TableCatalog {
    * Embeds the stored JSON without building Iceberg's model of it, because after a commit all
    * requests for the table wait for this.
    */
-  private static ByteBuffer encodeResponse(Location metadataFile, byte[] metadata) {
+  private static ByteBuffer encodeResponse(Table table, Location metadataFile, byte[] metadata) {
+    MetadataChecksum.verifyChecksum(metadataFile, metadata);
     ObjectNode response =
         Json.MAPPER.createObjectNode().put("metadata-location", metadataFile.uri());
     try {
@@ -209,6 +212,7 @@ public final class TableCatalog {
       throw new StagewriteException(
           ErrorCode.FAILURE, "Metadata file " + metadataFile + " is corrupt: " + e.getMessage(), e);
     }
+    table.checkLocation(response.at("/metadata/location").asText());
     response.putObject("config");
     return ByteBuffer.wrap(Json.encodeValue(response));
   }

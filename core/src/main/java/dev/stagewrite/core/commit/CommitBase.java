@@ -1,7 +1,10 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
@@ -21,8 +24,21 @@ record CommitBase(
     JobStateMachine.Observation openState,
     @Nullable TableHead head,
     List<ManifestDescriptor> parentManifests) {
-  /** Reads the parent's manifest list, if the job's mode needs it. */
+  /**
+   * Refuses a job that {@code head} already contains (rule 26), and reads the parent's manifest
+   * list if the job's mode needs it.
+   */
   static CommitBase read(Job job, JobStateMachine.Observation openState, @Nullable TableHead head) {
+    if (head != null) {
+      StateReconciler reconciler = new StateReconciler(job.getTable(), job.getId());
+      if (head.findSnapshotOfJob(job.getId()).isPresent()) {
+        // The state changes in any case, so the committer reads it again and reports the outcome.
+        reconciler.recordCommit(openState, head);
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT, "Job '%s' is already published", job.getId());
+      }
+      reconciler.checkUnpublished(head, job.getPlan().baseVersion());
+    }
     return new CommitBase(
         openState,
         head,

@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -303,7 +304,7 @@ public final class Committer {
         timer.endPhase("pointer");
         commitPhases = timer.formatFields();
         onVisible.accept(candidate.result());
-        recordResult(intentState.get(), candidate.result());
+        recordResult(intentState.get(), candidate);
         return candidate.result();
       }
     }
@@ -403,6 +404,10 @@ public final class Committer {
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, base, baseVersion);
     List<Runnable> requests = listRequests(candidate);
+    TableHead head = base.head();
+    if (head != null && !head.hasPointerRecord()) {
+      requests.add(() -> table.ensurePointerRecord(head));
+    }
     timer.endPhase("build");
     StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
     timer.addField("requestCount", requests.size());
@@ -410,9 +415,12 @@ public final class Committer {
     return candidate;
   }
 
-  private void recordResult(JobStateMachine.Observation intentState, CommitResult result) {
+  private void recordResult(
+      JobStateMachine.Observation intentState, VersionBuilder.Candidate candidate) {
     try {
-      stateMachine.writeState(intentState, intentState.state().toCommitted(result));
+      table.createPointerRecord(candidate.update().pointerValue());
+      stateMachine.writeState(
+          intentState, intentState.state().toCommitted(candidate.result(), candidate.tableUuid()));
     } catch (StagewriteException e) {
       LOGGER.warn(
           "job={} is published; the next reader of its state records that: {}",

@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -311,15 +312,18 @@ final class FragmentCollector {
   }
 
   private void checkManifest(ManifestDescriptor manifest) {
-    if (table.getLayout().getManifestPrefix(job.getId()).relativize(manifest.location()).isEmpty()
-        || table.getStore().readObject(manifest.location()).length != manifest.sizeBytes()) {
+    if (table
+        .getLayout()
+        .getManifestPrefix(job.getId())
+        .relativize(manifest.location())
+        .isEmpty()) {
       throw StagewriteException.of(
           ErrorCode.CORRUPT_DATA,
-          "Manifest %s is not in table %s or does not have sizeBytes=%d",
+          "Manifest %s is not in table %s",
           manifest.location(),
-          table.getLocation(),
-          manifest.sizeBytes());
+          table.getLocation());
     }
+    SnapshotFiles.checkManifest(manifest, table.getStore().readObject(manifest.location()));
   }
 
   /** Writes the manifests of an unfinished range, unless another thread is doing so. */

@@ -3,7 +3,7 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.ChecksumFile;
+import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
@@ -145,7 +145,8 @@ final class PartitionReplacer {
     if (liveFiles.stream().noneMatch(this::isReplaced)) {
       return new Rewrite(manifest, 0);
     }
-    ChecksumFile checksums = ChecksumFile.read(table.getStore(), manifest.location());
+    DataFileChecksums checksums =
+        DataFileChecksums.read(table.getStore(), manifest.location(), content);
     List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
     ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId);
     long deletedSizeBytes = 0;

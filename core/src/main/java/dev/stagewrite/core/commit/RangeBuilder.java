@@ -130,7 +130,7 @@ final class RangeBuilder {
     for (Entry entry : unsortedEntries) {
       StructLike partition = entry.file().partition();
       if (previous == null || order.compare(previous, partition) != 0) {
-        if (encoder != null && encoder.getLiveFileCount() >= MINIMUM_ENTRY_COUNT) {
+        if (encoder != null && encoder.getEntryCount() >= MINIMUM_ENTRY_COUNT) {
           finishManifest();
         }
         if (job.getPlan().mode() == WriteMode.OVERWRITE_PARTITIONS) {
@@ -149,7 +149,7 @@ final class RangeBuilder {
       addBufferedBytes(ENCODER_BYTES);
     }
     encoder.addFile(entry.file(), entry.crc32c());
-    if (encoder.getLiveFileCount() == MAXIMUM_ENTRY_COUNT) {
+    if (encoder.getEntryCount() == MAXIMUM_ENTRY_COUNT) {
       finishManifest();
     }
   }

@@ -3,6 +3,7 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
@@ -32,7 +33,10 @@ final class VersionBuilder {
    * publishes them.
    */
   record Candidate(
-      Map<Location, Supplier<byte[]>> files, PointerUpdate update, CommitResult result) {}
+      Map<Location, Supplier<byte[]>> files,
+      PointerUpdate update,
+      CommitResult result,
+      String tableUuid) {}
 
   private VersionBuilder() {}
 
@@ -90,15 +94,22 @@ final class VersionBuilder {
     Location manifestList =
         table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
     editor.setDefinition(schema, job.getSpec());
+    editor.setProperties(job.getPlan().properties());
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
     PointerUpdate update = table.prepareUpdate(head);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
     Map<Location, Supplier<byte[]>> files = new LinkedHashMap<>();
     files.put(
         manifestList,
-        () -> ManifestListEncoder.encodeManifestList(snapshotId, parentId, version, manifests));
+        () ->
+            ManifestListEncoder.encodeManifestList(
+                snapshotId,
+                parentId,
+                version,
+                manifests,
+                StateReconciler.encodeProperty(base.openState().state())));
     files.put(metadataFile, () -> editor.encodeMetadata(metadataFile));
-    return new Candidate(files, update, result);
+    return new Candidate(files, update, result, editor.getTableUuid());
   }
 
   private static long countRemovedRows(

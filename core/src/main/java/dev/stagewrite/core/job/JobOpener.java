@@ -79,9 +79,10 @@ public final class JobOpener {
    */
   public OpenedJob openJob(String jobId, Map<String, String> options, Planner planner) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
-    JobState state = stateMachine.findState().map(JobStateMachine.Observation::state).orElse(null);
+    StateReconciler.Reconciled found = new StateReconciler(table, jobId).reconcileState();
+    JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);
     if (state == null) {
-      PlanWriter.WrittenPlan plan = writePlan(jobId, options, planner);
+      PlanWriter.WrittenPlan plan = writePlan(jobId, options, planner, found.head());
       state = createOpenState(plan, 1);
       if (stateMachine.writeState(null, state).isPresent()) {
         return new OpenedJob(state, new Job(table, jobId, state, plan.plan()));
@@ -99,7 +100,7 @@ public final class JobOpener {
   public OpenedJob restartJob(String jobId, Map<String, String> options, Planner planner) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     PlanWriter.WrittenPlan plan = null;
-    while (stateMachine.findState().isPresent()) {
+    while (new StateReconciler(table, jobId).reconcileState().observation().isPresent()) {
       JobStateMachine.Observation current = stateMachine.resolveState();
       JobState state = current.state();
       if (state.hasEnded()
@@ -107,7 +108,7 @@ public final class JobOpener {
           || (plan != null && plan.id().equals(state.planId()))) {
         return resumeJob(jobId, options, state);
       }
-      plan = plan != null ? plan : writePlan(jobId, options, planner);
+      plan = plan != null ? plan : writePlan(jobId, options, planner, table.findHead());
       stateMachine.writeState(current, createOpenState(plan, state.revision() + 1));
     }
     return openJob(jobId, options, planner);
@@ -139,7 +140,8 @@ public final class JobOpener {
       }
       throw e;
     }
-    if (!state.optionsHash().equals(hashOptions(options))) {
+    if (!state.optionsHash().equals(hashOptions(options))
+        && !state.optionsHash().equals(StateReconciler.UNKNOWN)) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' already exists with other options%s. Use the same options to resume it, or another job id",
           jobId,
@@ -151,13 +153,13 @@ public final class JobOpener {
   }
 
   private PlanWriter.WrittenPlan writePlan(
-      String jobId, Map<String, String> options, Planner planner) {
-    Optional<TableHead> head = table.findHead();
+      String jobId, Map<String, String> options, Planner planner, Optional<TableHead> head) {
     return new PlanWriter(table, rangeSize)
         .writePlan(
             jobId,
             options,
-            planner.defineJob(head),
+            new StateReconciler(table, jobId)
+                .callWithOpenChecks(head, () -> planner.defineJob(head)),
             head.map(TableHead::getCurrentVersion).orElse(0L));
   }
 

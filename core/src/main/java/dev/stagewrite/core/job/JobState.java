@@ -60,7 +60,7 @@ public record JobState(
     ABORTED
   }
 
-  /** Returns whether the job is COMMITTED or ABORTED, after which the state never changes. */
+  /** Returns whether the job is COMMITTED or ABORTED, after which only its expiry mark changes. */
   public boolean hasEnded() {
     return status == Status.COMMITTED || status == Status.ABORTED;
   }
@@ -101,11 +101,6 @@ public record JobState(
 
   JobState toOpen() {
     return createSuccessor(Status.OPEN, null, null, null);
-  }
-
-  /** Returns the successor of a published job. */
-  public JobState toCommitted(CommitResult commitResult) {
-    return createSuccessor(Status.COMMITTED, null, commitResult, null);
   }
 
   /** Returns the successor of a job that was published in the table with {@code newTableUuid}. */

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and conditionally writes a job's state, and resolves an intent. Thread-safe. */
@@ -95,16 +94,22 @@ public final class JobStateMachine {
     Observation current = readState();
     while (current.state().status() == JobState.Status.COMMITTING) {
       PointerUpdate intent = requireNonNull(current.state().intent());
-      // Once this request is answered the pointer has left the base, so no delayed copy of it can
-      // apply.
-      table.applyUpdate(intent);
-      TableHead head = table.loadHead();
-      Optional<Snapshot> snapshot = head.findSnapshotOfJob(jobId);
-      if (snapshot.isPresent()) {
+      // The head is read first, because it refuses a pointer that was restored to the intent's
+      // base.
+      TableHead head = table.findHead().orElse(null);
+      if (head == null && intent.baseEtag() != null) {
+        throw table.describeContradiction(
+            "the version pointer is missing, although job '" + jobId + "' read it");
+      }
+      if (head == null || head.pointerEtag().equals(intent.baseEtag())) {
+        // Once this request is answered the pointer has left the base, so no delayed copy applies.
+        table.applyUpdate(intent);
+      } else if (head.findSnapshotOfJob(jobId).isPresent()) {
         current =
-            writeState(current, current.state().toCommitted(CommitResult.of(snapshot.get())))
+            new StateReconciler(table, jobId)
+                .recordCommit(current, head)
                 .orElseGet(this::readState);
-      } else if (!head.pointerEtag().equals(intent.baseEtag())) {
+      } else {
         // Expiry moves a job to COMMITTED before it drops its snapshot, so this write then fails.
         current = writeState(current, current.state().toOpen()).orElseGet(this::readState);
       }
@@ -114,6 +119,7 @@ public final class JobStateMachine {
 
   /** Aborts the job unless it committed, and returns its final state. */
   public JobState abortJob(String reason) {
+    new StateReconciler(table, jobId).reconcileState();
     while (true) {
       Observation current = resolveState();
       if (current.state().hasEnded()) {

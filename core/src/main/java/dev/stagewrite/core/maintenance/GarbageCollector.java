@@ -2,30 +2,27 @@ package dev.stagewrite.core.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
-import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,7 +36,6 @@ import org.apache.iceberg.Snapshot;
 public final class GarbageCollector {
   private static final int JOB_CONCURRENCY = 8;
   private static final Pattern PROBE_PATTERN = Pattern.compile("\\.probe-[0-9a-f-]{36}$");
-  private static final String METADATA_SUFFIX = ".metadata.json";
 
   /** A head, and files that its retained versions reference. */
   private record Evidence(Optional<TableHead> head, ReferencedFiles files) {}
@@ -48,21 +44,23 @@ public final class GarbageCollector {
   private final TableLayout layout;
   private final ObjectStore store;
   private final Parallelism parallelism;
+  private final PrefixLister lister;
 
   public GarbageCollector(Table table) {
     this.table = table;
     this.layout = table.getLayout();
+    this.lister = new PrefixLister(table);
     this.store = table.getStore();
     this.parallelism = table.getEnvironment().parallelism();
   }
 
   /**
    * Aborts the jobs that are past their deadline, then deletes the garbage of every ended job and
-   * old metadata files. If a manifest is unreadable it throws and deletes nothing. It first waits
-   * until listings reflect all earlier writes.
+   * old metadata files. If the table is damaged it throws and deletes nothing. It first waits until
+   * listings reflect all earlier writes.
    */
   public GarbageReport collectTable(boolean isDryRun) {
-    awaitFreshListings();
+    lister.awaitFreshListings();
     List<ObjectInfo> looseObjects = new ArrayList<>();
     List<Location> jobPrefixes = new ArrayList<>();
     List<ObjectStore.IncompleteUpload> uploads = new ArrayList<>();
@@ -89,7 +87,8 @@ public final class GarbageCollector {
                     uploads.stream().map(upload -> getOwnerName(upload.location())))
                 .distinct()
                 .toList());
-    List<String> abortedJobs = settleJobs(states, isDryRun);
+    new PointerHistory(table).checkHead(table.findHead());
+    List<String> abortedJobs = resolveJobs(states, isDryRun);
     List<String> activeJobs =
         states.keySet().stream()
             .filter(
@@ -102,14 +101,19 @@ public final class GarbageCollector {
     activeJobs.forEach(states::remove);
 
     Evidence evidence =
-        table.callWithHead(
+        readEvidence(
+            states,
+            isDryRun,
             head ->
-                new Evidence(
-                    head,
-                    ReferencedFiles.read(
-                        table,
-                        head.map(found -> found.metadata().snapshots()).orElse(List.of()),
-                        manifest -> true)));
+                new ReferencedFiles(table)
+                    .readSnapshots(head.metadata().snapshots(), manifest -> true));
+    for (Snapshot snapshot :
+        evidence.head().map(head -> head.metadata().snapshots()).orElse(List.of())) {
+      String jobId = CommitResult.of(snapshot).jobId();
+      if (!isDryRun && unknownLocations.removeAll(getJobPrefixes(jobId))) {
+        new StateReconciler(table, jobId).reconcileState();
+      }
+    }
     Deleter deleter = new Deleter(store, isDryRun);
     parallelism
         .limitTo(JOB_CONCURRENCY)
@@ -136,7 +140,7 @@ public final class GarbageCollector {
             location ->
                 !isProbe(location)
                     && !location.equals(layout.getPointer())
-                    && parseMetadataNumber(location).isEmpty())
+                    && layout.findPointerValue(location).isEmpty())
         .forEach(unknownLocations::add);
     return deleter.createReport(abortedJobs, activeJobs, unknownLocations);
   }
@@ -152,11 +156,11 @@ public final class GarbageCollector {
     if (!state.hasEnded()) {
       return deleter.createReport(List.of(), List.of(jobId), List.of());
     }
-    awaitFreshListings();
+    lister.awaitFreshListings();
     deleteJobGarbage(
         jobId,
         state,
-        table.callWithHead(head -> new Evidence(head, readJobReferences(jobId, state, head))),
+        readEvidence(Map.of(jobId, state), isDryRun, head -> readJobReferences(jobId, head)),
         deleter);
     parallelism.forEach(
         getJobPrefixes(jobId),
@@ -164,18 +168,11 @@ public final class GarbageCollector {
     return deleter.createReport(List.of(), List.of(), List.of());
   }
 
-  private void awaitFreshListings() {
-    Duration staleness = store.getListingStaleness(table.getLocation());
-    if (!staleness.isZero()) {
-      table.getEnvironment().sleeper().sleep(staleness);
-    }
-  }
-
   /**
    * Aborts abandoned jobs and records published ones, updates {@code states}, and returns the
    * aborted jobs.
    */
-  private List<String> settleJobs(Map<String, JobState> states, boolean isDryRun) {
+  private List<String> resolveJobs(Map<String, JobState> states, boolean isDryRun) {
     List<String> abortedJobs = new ArrayList<>();
     for (Map.Entry<String, JobState> job : List.copyOf(states.entrySet())) {
       JobState state = job.getValue();
@@ -203,44 +200,49 @@ public final class GarbageCollector {
     return abortedJobs;
   }
 
-  private ReferencedFiles readJobReferences(
-      String jobId, JobState state, Optional<TableHead> head) {
-    Optional<Snapshot> ownSnapshot = head.flatMap(found -> found.findSnapshotOfJob(jobId));
-    if (ownSnapshot.isPresent()) {
-      // Later versions reference no file of this job that its own version does not.
-      return ReferencedFiles.read(
-          table,
-          List.of(ownSnapshot.get()),
-          manifest -> manifest.snapshotId() == ownSnapshot.get().snapshotId());
-    }
-    return ReferencedFiles.read(
-        table,
-        state.status() == JobState.Status.ABORTED || head.isEmpty()
-            ? List.of()
-            : head.get().metadata().snapshots(),
-        manifest -> true);
+  /** Reads the head and its references, and refuses all damage before anything is deleted. */
+  private Evidence readEvidence(
+      Map<String, JobState> states,
+      boolean isDryRun,
+      Function<TableHead, ReferencedFiles> readReferences) {
+    return table.callWithHead(
+        head -> {
+          states.forEach(
+              (jobId, state) -> new StateReconciler(table, jobId).checkCommit(state, head));
+          ReferencedFiles files =
+              head.map(readReferences).orElseGet(() -> new ReferencedFiles(table));
+          parallelism
+              .limitTo(JOB_CONCURRENCY)
+              .forEach(List.copyOf(files.getJobIds()), files::verifyReferences);
+          if (!isDryRun) {
+            head.ifPresent(table::ensurePointerRecord);
+          }
+          return new Evidence(head, files);
+        });
+  }
+
+  /** A snapshot references a file of another job only if its parent does. */
+  private ReferencedFiles readJobReferences(String jobId, TableHead head) {
+    Snapshot ownSnapshot = head.findSnapshotOfJob(jobId).orElse(null);
+    return ownSnapshot != null
+        ? new ReferencedFiles(table)
+            .readSnapshots(
+                List.of(ownSnapshot), manifest -> manifest.snapshotId() == ownSnapshot.snapshotId())
+        : new ReferencedFiles(table)
+            .readSnapshots(head.findSnapshotsWithExpiredParent(), manifest -> true);
   }
 
   private void deleteJobGarbage(String jobId, JobState state, Evidence evidence, Deleter deleter) {
-    CommitResult result = state.result();
-    if (result != null
-        && evidence
-            .head()
-            .filter(head -> head.metadata().lastSequenceNumber() >= result.version())
-            .isEmpty()) {
-      throw StagewriteException.of(
-          ErrorCode.FAILURE,
-          "Job '%s' committed version %d, but %s is missing or older. The job's files were not deleted",
-          jobId,
-          result.version(),
-          layout.getPointer());
-    }
     boolean isRetained = evidence.head().flatMap(head -> head.findSnapshotOfJob(jobId)).isPresent();
-    Location planPrefix = layout.getPlanPrefix(jobId, state.planId());
+    Location planPrefix =
+        state.planId().equals(StateReconciler.UNKNOWN)
+            ? layout.getJobPrefix(jobId)
+            : layout.getPlanPrefix(jobId, state.planId());
+    Predicate<Location> isReferenced = evidence.files().loadReferences(jobId);
     Predicate<Location> isGarbage =
         location ->
             isProbe(location)
-                || !(evidence.files().containsFile(location)
+                || !(isReferenced.test(location)
                     || (isRetained
                         && (planPrefix.relativize(location).isPresent()
                             || layout
@@ -250,14 +252,14 @@ public final class GarbageCollector {
     parallelism.forEach(
         getJobPrefixes(jobId),
         prefix ->
-            forEachPage(
+            lister.forEachPage(
                 prefix,
                 objects ->
                     deleter.deleteObjects(
                         objects.stream()
                             .filter(object -> isGarbage.test(object.location()))
                             .toList())));
-    forEachPage(
+    lister.forEachPage(
         layout.getStatesPrefix().resolve(jobId),
         objects ->
             deleter.deleteObjects(
@@ -273,27 +275,6 @@ public final class GarbageCollector {
   }
 
   /**
-   * Lists a prefix in one request if it fits in a page, and otherwise lists its children in
-   * parallel.
-   */
-  private void forEachPage(Location prefix, Consumer<List<ObjectInfo>> consumer) {
-    ListPage firstPage = store.listPage(prefix, ObjectStore.Depth.DESCENDANTS, null);
-    if (firstPage.nextToken() == null) {
-      consumer.accept(firstPage.objects());
-      return;
-    }
-    List<Location> children = new ArrayList<>();
-    store.forEachPage(
-        prefix,
-        ObjectStore.Depth.CHILDREN,
-        page -> {
-          consumer.accept(page.objects());
-          children.addAll(page.prefixes());
-        });
-    parallelism.forEach(children, child -> forEachPage(child, consumer));
-  }
-
-  /**
    * A file with a higher number than the pointer's may be the target of an intent, so it is never
    * old.
    */
@@ -301,15 +282,11 @@ public final class GarbageCollector {
     long currentNumber = head.map(TableHead::getNumber).orElse(0L);
     Set<String> retainedNames = head.map(TableHead::getMetadataFileNames).orElse(Set.of());
     return location ->
-        parseMetadataNumber(location).orElse(Long.MAX_VALUE) <= currentNumber
+        layout
+                .findPointerValue(location)
+                .filter(value -> TableHead.parseNumber(value).orElseThrow() <= currentNumber)
+                .isPresent()
             && !retainedNames.contains(location.getName());
-  }
-
-  private OptionalLong parseMetadataNumber(Location location) {
-    String path = layout.getMetadataPrefix().relativize(location).orElse("");
-    return path.endsWith(METADATA_SUFFIX)
-        ? TableHead.parseNumber(path.substring(0, path.length() - METADATA_SUFFIX.length()))
-        : OptionalLong.empty();
   }
 
   /**

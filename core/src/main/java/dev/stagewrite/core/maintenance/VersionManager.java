@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
@@ -15,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -84,16 +89,14 @@ public final class VersionManager {
               expired.isEmpty()
                   ? null
                   : editor -> {
-                    // The snapshot is the only evidence that a COMMITTING job was published, so its
-                    // state must record that first.
                     table
                         .getEnvironment()
                         .parallelism()
                         .forEach(
                             expired,
                             snapshot ->
-                                recordPublication(
-                                    snapshot.summary().get(TableHead.JOB_ID_PROPERTY)));
+                                new StateReconciler(table, CommitResult.of(snapshot).jobId())
+                                    .recordExpiry(head));
                     editor.removeSnapshots(expiredIds);
                   });
         });
@@ -203,18 +206,11 @@ public final class VersionManager {
         .toList();
   }
 
-  private void recordPublication(@Nullable String jobId) {
-    if (jobId != null) {
-      JobStateMachine stateMachine = new JobStateMachine(table, jobId);
-      if (stateMachine.findState().filter(found -> !found.state().hasEnded()).isPresent()) {
-        stateMachine.resolveState();
-      }
-    }
-  }
-
   private <T> T applyChange(boolean isDryRun, Function<TableHead, Change<T>> planChange) {
     while (true) {
-      TableHead head = table.loadHead();
+      Optional<TableHead> found = table.findHead();
+      new PointerHistory(table).checkHead(found);
+      TableHead head = found.orElseThrow(table::describeAbsence);
       Change<T> change = planChange.apply(head);
       Consumer<MetadataEditor> edit = change.edit();
       if (isDryRun || edit == null) {
@@ -224,7 +220,13 @@ public final class VersionManager {
       edit.accept(editor);
       PointerUpdate update = table.prepareUpdate(head);
       Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
-      table.writeFile(metadataFile, editor.encodeMetadata(metadataFile));
+      table
+          .getStore()
+          .putObject(
+              metadataFile,
+              Payload.of(editor.encodeMetadata(metadataFile)).withReserveAccess(),
+              WriteCondition.NONE);
+      table.ensurePointerRecord(head);
       if (publishUpdate(head, update, metadataFile)) {
         return change.report();
       }
@@ -237,16 +239,19 @@ public final class VersionManager {
    */
   private boolean publishUpdate(TableHead base, PointerUpdate update, Location metadataFile) {
     try {
-      if (table.applyUpdate(update)) {
-        return true;
+      if (!table.applyUpdate(update)) {
+        TableHead head = table.loadHead();
+        Set<String> names = head.getMetadataFileNames();
+        if (head.getNumber() - base.getNumber() > names.size()) {
+          throw StagewriteException.of(
+              ErrorCode.FAILURE, "The metadata log no longer reaches back to %s", metadataFile);
+        }
+        if (!names.contains(metadataFile.getName())) {
+          return false;
+        }
       }
-      TableHead head = table.loadHead();
-      Set<String> names = head.getMetadataFileNames();
-      if (head.getNumber() - base.getNumber() > names.size()) {
-        throw StagewriteException.of(
-            ErrorCode.FAILURE, "The metadata log no longer reaches back to %s", metadataFile);
-      }
-      return names.contains(metadataFile.getName());
+      table.createPointerRecord(update.pointerValue());
+      return true;
     } catch (StagewriteException e) {
       throw new StagewriteException(
           ErrorCode.OUTCOME_UNKNOWN,

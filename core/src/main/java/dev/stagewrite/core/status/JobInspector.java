@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -35,17 +36,19 @@ public final class JobInspector {
    */
   public Optional<JobState> findOutcome(String jobId) {
     JobState state = readState(jobId);
-    return Optional.of(
-            state.status() == JobState.Status.COMMITTING
-                ? inferState(jobId, state, table.findHead())
-                : state)
-        .filter(JobState::hasEnded);
+    if (state.status() == JobState.Status.OPEN) {
+      return Optional.empty();
+    }
+    Optional<TableHead> head = table.findHead();
+    new StateReconciler(table, jobId).checkCommit(state, head);
+    return Optional.of(inferState(jobId, state, head)).filter(JobState::hasEnded);
   }
 
   /** Summarizes a job. For an unfinished job it reads the staged records. */
   public JobSummary summarizeJob(String jobId) {
     JobState storedState = readState(jobId);
     Optional<TableHead> head = table.findHead();
+    new StateReconciler(table, jobId).checkCommit(storedState, head);
     JobState state = inferState(jobId, storedState, head);
     if (state.hasEnded()) {
       return createSummary(jobId, state, head, null, null);
@@ -98,7 +101,9 @@ public final class JobInspector {
     return state.hasEnded()
         ? state
         : head.flatMap(found -> found.findSnapshotOfJob(jobId))
-            .map(snapshot -> state.toCommitted(CommitResult.of(snapshot)))
+            .map(
+                snapshot ->
+                    state.toCommitted(CommitResult.of(snapshot), head.get().metadata().uuid()))
             .orElse(state);
   }
 

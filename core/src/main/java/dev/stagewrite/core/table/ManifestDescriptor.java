@@ -35,11 +35,13 @@ public record ManifestDescriptor(
       @Nullable ByteBuffer lowerBound,
       @Nullable ByteBuffer upperBound) {}
 
-  /** Describes a data manifest that Iceberg wrote or read. */
-  public static ManifestDescriptor of(ManifestFile file) {
+  /**
+   * Describes a data manifest that Iceberg wrote or read, which is stored with {@code sizeBytes}.
+   */
+  public static ManifestDescriptor of(ManifestFile file, long sizeBytes) {
     return new ManifestDescriptor(
         Location.parse(file.path()),
-        file.length(),
+        sizeBytes,
         file.partitionSpecId(),
         file.sequenceNumber(),
         file.minSequenceNumber(),

@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
 import org.apache.iceberg.ManifestFile;
@@ -36,12 +37,13 @@ public final class ManifestListEncoder {
 
   private ManifestListEncoder() {}
 
-  /** Returns the content of a snapshot's manifest list. */
+  /** Returns the content of a snapshot's manifest list, with {@code properties} in its header. */
   public static byte[] encodeManifestList(
       long snapshotId,
       @Nullable Long parentId,
       long sequenceNumber,
-      List<ManifestDescriptor> manifests) {
+      List<ManifestDescriptor> manifests,
+      Map<String, String> properties) {
     InMemoryOutputFile file = new InMemoryOutputFile("manifest-list");
     try (FileAppender<StructLike> appender =
         InternalData.write(FileFormat.AVRO, file)
@@ -85,7 +87,7 @@ public final class ManifestListEncoder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return file.toByteArray();
+    return AvroHeader.addChecksum(file.toByteArray(), properties);
   }
 
   private static StructLike createRecord(Types.StructType type, @Nullable Object... values) {

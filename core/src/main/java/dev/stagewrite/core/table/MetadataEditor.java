@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -68,6 +69,30 @@ public final class MetadataEditor {
       }
     }
     root.put("last-updated-ms", timestampMillis);
+  }
+
+  public String getTableUuid() {
+    return root.get("table-uuid").textValue();
+  }
+
+  /** Keeps later snapshots from using a sequence number up to {@code sequenceNumber}. */
+  public void reserveSequenceNumber(long sequenceNumber) {
+    raiseNumber("last-sequence-number", Math.toIntExact(sequenceNumber));
+  }
+
+  /**
+   * Returns the content of {@code metadata} for a copy of its table at {@code root}, without a
+   * metadata log.
+   */
+  public static byte[] encodeCopy(
+      TableMetadata metadata, Location root, UnaryOperator<String> relocateFile) {
+    ObjectNode copy = parseObject(TableMetadataParser.toJson(metadata)).put("location", root.uri());
+    copy.putArray("metadata-log");
+    for (JsonNode snapshot : copy.get("snapshots")) {
+      ((ObjectNode) snapshot)
+          .put("manifest-list", relocateFile.apply(snapshot.get("manifest-list").textValue()));
+    }
+    return MetadataChecksum.addChecksum(Json.encodeValue(copy));
   }
 
   /** Returns the sequence number that the next snapshot gets. */
@@ -188,6 +213,19 @@ public final class MetadataEditor {
     root.putArray("snapshot-log").addAll(log);
   }
 
+  /** Sets table properties. An empty value removes its property. */
+  public void setProperties(Map<String, String> changes) {
+    ObjectNode properties = root.withObjectProperty("properties");
+    changes.forEach(
+        (name, value) -> {
+          if (value.isEmpty()) {
+            properties.remove(name);
+          } else if (!name.equals("format-version")) {
+            properties.put(name, value);
+          }
+        });
+  }
+
   /** Creates or replaces a tag. */
   public void setTag(String name, long snapshotId) {
     root.withObjectProperty("refs")
@@ -215,7 +253,7 @@ public final class MetadataEditor {
 
   /** Returns the content of the metadata file at {@code location}, after validating it. */
   public byte[] encodeMetadata(Location location) {
-    byte[] content = Json.encodeValue(root);
+    byte[] content = MetadataChecksum.addChecksum(Json.encodeValue(root));
     Table.parseMetadata(location, content);
     return content;
   }

@@ -2,12 +2,14 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.avro.AvroRuntimeException;
@@ -65,12 +67,25 @@ public final class SnapshotFiles {
    * Snapshot.allManifests}, it caches nothing.
    */
   public static List<ManifestDescriptor> readManifestList(ObjectStore store, Snapshot snapshot) {
-    List<ManifestDescriptor> manifests =
-        SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
-            .allManifests(new StoreFileIo(store))
-            .stream()
-            .map(ManifestDescriptor::of)
-            .toList();
+    return decodeManifestList(
+        snapshot, store.readObject(Location.parse(snapshot.manifestListLocation())));
+  }
+
+  /** Verifies and decodes the {@code content} of a snapshot's manifest list. */
+  public static List<ManifestDescriptor> decodeManifestList(Snapshot snapshot, byte[] content) {
+    Location location = Location.parse(snapshot.manifestListLocation());
+    AvroHeader.verifyChecksum(location, content);
+    List<ManifestDescriptor> manifests;
+    try {
+      manifests =
+          SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
+              .allManifests(new StoreFileIo(unused -> content))
+              .stream()
+              .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
+              .toList();
+    } catch (RuntimeException e) {
+      throw describeCorruption(location, e);
+    }
     checkFileCount(
         snapshot.manifestListLocation(),
         manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum(),
@@ -110,6 +125,7 @@ public final class SnapshotFiles {
       PartitionSpec spec,
       List<String> columns,
       Consumer<DataFile> consumer) {
+    checkManifest(manifest, content);
     long fileCount = 0;
     try (ManifestReader<DataFile> reader =
         ManifestFiles.read(
@@ -122,10 +138,7 @@ public final class SnapshotFiles {
         fileCount++;
       }
     } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw new StagewriteException(
-          ErrorCode.FAILURE,
-          "Cannot read manifest " + manifest.location() + ": " + e.getMessage(),
-          e);
+      throw describeCorruption(manifest.location(), e);
     }
     checkFileCount(manifest.location().uri(), fileCount, manifest.countLiveFiles());
   }
@@ -136,11 +149,37 @@ public final class SnapshotFiles {
   private static void checkFileCount(String location, long fileCount, long expectedCount) {
     if (fileCount != expectedCount) {
       throw StagewriteException.of(
-          ErrorCode.FAILURE,
+          ErrorCode.CORRUPT_DATA,
           "%s is corrupt: it lists %d data files; expected %d",
           location,
           fileCount,
           expectedCount);
     }
+  }
+
+  /**
+   * Verifies the length and the checksum of a manifest, and returns false if it has no checksum.
+   *
+   * @throws StagewriteException CORRUPT_DATA if the manifest is damaged
+   */
+  public static boolean checkManifest(ManifestDescriptor manifest, byte[] content) {
+    if (content.length != manifest.sizeBytes()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "%s is corrupt: it has sizeBytes=%d; expected %d",
+          manifest.location(),
+          content.length,
+          manifest.sizeBytes());
+    }
+    return AvroHeader.verifyChecksum(manifest.location(), content);
+  }
+
+  static StagewriteException describeCorruption(Location location, Exception cause) {
+    return new StagewriteException(
+        ErrorCode.CORRUPT_DATA,
+        location
+            + " is corrupt: "
+            + Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
+        cause);
   }
 }

@@ -8,13 +8,23 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
-/** Lets Iceberg read metadata, one request for each whole file. It refuses to write or delete. */
+/**
+ * Lets Iceberg read metadata, one request for each whole file, and verifies the checksum of each
+ * Avro file that has one. It refuses to write or delete.
+ */
 public final class StoreFileIo implements FileIO {
   private static final long serialVersionUID = 1L;
   private final transient Function<Location, byte[]> reader;
 
   public StoreFileIo(ObjectStore store) {
-    this(store::readObject);
+    this(
+        location -> {
+          byte[] content = store.readObject(location);
+          if (location.getName().endsWith(".avro")) {
+            AvroHeader.verifyChecksum(location, content);
+          }
+          return content;
+        });
   }
 
   StoreFileIo(Function<Location, byte[]> reader) {

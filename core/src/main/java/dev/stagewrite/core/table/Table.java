@@ -57,18 +57,61 @@ public final class Table {
     return new StoreFileIo(getStore());
   }
 
-  /** Reads the pointer and its metadata; returns empty if no version was ever committed. */
+  /**
+   * Reads the pointer and its metadata; returns empty if no version was ever committed.
+   *
+   * @throws StagewriteException CORRUPT_DATA if the pointer was lost or restored (rule 25);
+   *     INVALID_INPUT if the table was copied or moved to this location
+   */
   public Optional<TableHead> findHead() {
-    return followPointer(
-        (pointer, location) ->
-            getStore()
-                .getObject(location)
-                .map(
-                    file ->
-                        new TableHead(
-                            new String(pointer.content(), UTF_8),
-                            pointer.etag(),
-                            parseMetadata(location, file.content()))));
+    return new HeadReader(this, /* requiresRecords= */ true).readHead().map(this::checkLocation);
+  }
+
+  /**
+   * Reads the head as {@link #findHead} does, for a caller that changes nothing and may therefore
+   * lack access to the pointer records. A table without a version is invalid input.
+   */
+  public TableHead loadHead() {
+    return checkLocation(loadHeadOfAnyLocation());
+  }
+
+  /** Reads the head as {@link #loadHead} does, but also that of a copied or moved table. */
+  public TableHead loadHeadOfAnyLocation() {
+    return new HeadReader(this, /* requiresRecords= */ false)
+        .readHead()
+        .orElseThrow(this::describeAbsence);
+  }
+
+  private TableHead checkLocation(TableHead head) {
+    checkLocation(head.metadata().location());
+    return head;
+  }
+
+  /**
+   * Refuses a table whose metadata has another location, and so references another table's files.
+   */
+  public void checkLocation(String recordedLocation) {
+    if (!layout.isRoot(Location.parse(recordedLocation))) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s was copied or moved from %s, and its metadata still references the files there. Move it back, or create an independent table from it: stagewrite copy --table %s --to LOCATION",
+          getLocation(), recordedLocation, getLocation());
+    }
+  }
+
+  /** Returns the error for a table without a version. */
+  public StagewriteException describeAbsence() {
+    return StagewriteException.ofInvalidInput(
+        "No table at %s: %s does not exist", getLocation(), layout.getPointer());
+  }
+
+  /** Returns the error for stored objects that contradict each other (rule 26). */
+  public StagewriteException describeContradiction(String description) {
+    return StagewriteException.of(
+        ErrorCode.CORRUPT_DATA,
+        "Table %s is damaged: %s. To recover, run: stagewrite repair --table %s",
+        getLocation(),
+        description,
+        getLocation());
   }
 
   /**
@@ -88,8 +131,8 @@ public final class Table {
       String value = new String(pointer.content(), UTF_8);
       if (TableHead.parseNumber(value).isEmpty()) {
         throw StagewriteException.ofInvalidInput(
-            "%s is not a Stagewrite version pointer: expected a value such as 00007-<uuid>",
-            layout.getPointer());
+            "%s is not a Stagewrite version pointer: expected a value such as 00007-<uuid>. If Stagewrite wrote this table, run: stagewrite repair --table %s",
+            layout.getPointer(), getLocation());
       }
       Location location = layout.getMetadataFile(value);
       Optional<T> result = metadataReader.apply(pointer, location);
@@ -99,20 +142,11 @@ public final class Table {
       // Cleanup may have deleted the file after the pointer moved on; an unchanged pointer means
       // damage.
       if (value.equals(previousValue)) {
-        throw StagewriteException.of(
-            ErrorCode.FAILURE, "The version pointer names %s, which does not exist", location);
+        throw describeContradiction(
+            "the version pointer names " + location + ", which does not exist");
       }
       previousValue = value;
     }
-  }
-
-  /** Reads the pointer and its metadata; a table without a version is invalid input. */
-  public TableHead loadHead() {
-    return findHead()
-        .orElseThrow(
-            () ->
-                StagewriteException.ofInvalidInput(
-                    "No table at %s: %s does not exist", getLocation(), layout.getPointer()));
   }
 
   /**
@@ -121,7 +155,13 @@ public final class Table {
    * being read.
    */
   public <T> T callWithHead(Function<Optional<TableHead>, T> function) {
-    Optional<TableHead> head = findHead();
+    return callWithHead(findHead(), function);
+  }
+
+  /** Does what {@link #callWithHead(Function)} does, starting from a head that was already read. */
+  public <T> T callWithHead(
+      Optional<TableHead> firstHead, Function<Optional<TableHead>, T> function) {
+    Optional<TableHead> head = firstHead;
     while (true) {
       try {
         return function.apply(head);
@@ -137,11 +177,14 @@ public final class Table {
 
   /** Parses an Iceberg metadata file; the error names its location. */
   public static TableMetadata parseMetadata(Location location, byte[] content) {
+    MetadataChecksum.verifyChecksum(location, content);
     try {
       return TableMetadataParser.fromJson(location.uri(), new String(content, UTF_8));
     } catch (RuntimeException e) {
       throw new StagewriteException(
-          ErrorCode.FAILURE, "Metadata file " + location + " is corrupt: " + e.getMessage(), e);
+          ErrorCode.CORRUPT_DATA,
+          "Metadata file " + location + " is corrupt: " + e.getMessage(),
+          e);
     }
   }
 
@@ -149,13 +192,15 @@ public final class Table {
    * Names the metadata that follows {@code base}, which is null for a new table. Writes nothing.
    */
   public PointerUpdate prepareUpdate(@Nullable TableHead base) {
+    return base == null
+        ? prepareUpdate(null, 1)
+        : prepareUpdate(base.pointerEtag(), base.getNumber() + 1);
+  }
+
+  /** Names new metadata with {@code number}. Only a repair skips numbers. */
+  public PointerUpdate prepareUpdate(@Nullable String baseEtag, long number) {
     return new PointerUpdate(
-        base == null ? null : base.pointerEtag(),
-        String.format(
-            Locale.ROOT,
-            "%05d-%s",
-            base == null ? 1 : base.getNumber() + 1,
-            environment.generateUuid()));
+        baseEtag, String.format(Locale.ROOT, "%05d-%s", number, environment.generateUuid()));
   }
 
   /**
@@ -166,9 +211,29 @@ public final class Table {
     return getStore()
         .putObject(
             layout.getPointer(),
-            Payload.of(update.pointerValue().getBytes(UTF_8)),
+            Payload.of(update.pointerValue().getBytes(UTF_8)).withReserveAccess(),
             WriteCondition.ifUnchanged(update.baseEtag()))
         .isPresent();
+  }
+
+  /**
+   * Records that the pointer had {@code pointerValue}. It precedes every confirmation of the
+   * update.
+   */
+  public void createPointerRecord(String pointerValue) {
+    getStore()
+        .putObject(
+            layout.getPointerRecord(TableHead.parseNumber(pointerValue).orElseThrow()),
+            Payload.of(PointerRecord.FORMAT.encodeRecord(new PointerRecord(pointerValue)))
+                .withReserveAccess(),
+            WriteCondition.IF_ABSENT);
+  }
+
+  /** Creates the record of {@code head} if its writer has not, so that the records have no gap. */
+  public void ensurePointerRecord(TableHead head) {
+    if (!head.hasPointerRecord()) {
+      createPointerRecord(head.pointerValue());
+    }
   }
 
   /** Writes an immutable file whose name no other writer uses. */

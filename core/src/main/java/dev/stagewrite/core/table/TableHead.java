@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -19,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The version pointer and the metadata that it named when it was read.
  *
  * @param pointerValue such as {@code 00007-<uuid>}
+ * @param hasPointerRecord whether the pointer record of this number existed (rule 25)
+ * @param hasChecksum false if release 0.1.0, which creates no pointer records, wrote the metadata
  */
-public record TableHead(String pointerValue, String pointerEtag, TableMetadata metadata) {
+public record TableHead(
+    String pointerValue,
+    String pointerEtag,
+    TableMetadata metadata,
+    boolean hasPointerRecord,
+    boolean hasChecksum) {
   /** The snapshot summary property that names the job. */
   public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
 
@@ -77,6 +85,18 @@ public record TableHead(String pointerValue, String pointerEtag, TableMetadata m
     return metadata.snapshots().stream()
         .filter(snapshot -> snapshot.sequenceNumber() == version)
         .findAny();
+  }
+
+  /**
+   * Returns the snapshots whose parent has expired. They reference every file of an expired version
+   * that any retained version references, because a snapshot inherits files only from its parent.
+   */
+  public List<Snapshot> findSnapshotsWithExpiredParent() {
+    return metadata.snapshots().stream()
+        .filter(
+            snapshot ->
+                snapshot.parentId() != null && metadata.snapshot(snapshot.parentId()) == null)
+        .toList();
   }
 
   /** Returns whether a rollback undid {@code version}, which need not be retained. */

@@ -6,17 +6,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The keys of a table. docs/formats.md describes them. */
 public record TableLayout(Location root) {
+  private static final String METADATA_SUFFIX = ".metadata.json";
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
   /** Returns whether {@code text} is a valid job id. */
   public static boolean isJobId(String text) {
     return JOB_ID_PATTERN.matcher(text).matches()
         && !text.equals("version-hint.text")
-        && !text.endsWith(".metadata.json");
+        && !text.endsWith(METADATA_SUFFIX);
   }
 
   /** Refuses a job id that is not one safe key segment. */
@@ -68,7 +70,43 @@ public record TableLayout(Location root) {
 
   /** Returns the metadata file that a pointer value names. */
   public Location getMetadataFile(String pointerValue) {
-    return getMetadataPrefix().resolve(pointerValue + ".metadata.json");
+    return getMetadataPrefix().resolve(pointerValue + METADATA_SUFFIX);
+  }
+
+  /** Returns the pointer value that names {@code location}, or empty if it is no metadata file. */
+  public Optional<String> findPointerValue(Location location) {
+    return getMetadataPrefix()
+        .relativize(location)
+        .filter(path -> path.endsWith(METADATA_SUFFIX))
+        .map(path -> path.substring(0, path.length() - METADATA_SUFFIX.length()))
+        .filter(value -> TableHead.parseNumber(value).isPresent());
+  }
+
+  public Location getPointerRecordPrefix() {
+    return root.resolve("_pointers");
+  }
+
+  /** Returns the key of the record of the pointer update with {@code number}. */
+  public Location getPointerRecord(long number) {
+    return getPointerRecordPrefix().resolve(String.valueOf(number));
+  }
+
+  /**
+   * Returns the path below its table of a data file, manifest or manifest list. It does not depend
+   * on the root in {@code uri}, which differs if the writer used a symbolic link.
+   */
+  public static String getRelativePath(String uri) {
+    int start = uri.length();
+    for (int segmentCount = uri.endsWith(".parquet") ? 4 : 3; segmentCount > 0; segmentCount--) {
+      start = uri.lastIndexOf('/', start - 1);
+    }
+    return uri.substring(start + 1);
+  }
+
+  /** Returns the id of the job that wrote a data file, manifest or manifest list. */
+  public static String getJobIdOfFile(String uri) {
+    String[] segments = getRelativePath(uri).split("/", 3);
+    return segments.length == 3 ? segments[1] : "";
   }
 
   /** Returns the prefix of a job's manifests and manifest lists. */

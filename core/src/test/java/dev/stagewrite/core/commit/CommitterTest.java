@@ -184,16 +184,18 @@ class CommitterTest {
       committer.addFragment(last);
       committer.commitJob(0, result -> requests.add("visible"));
       assertThat(requests)
-          .extracting(request -> request.replaceAll(" .*[./]", " "))
+          .extracting(
+              request ->
+                  request.replaceAll("_pointers/.*", "pointer record").replaceAll(" .*[./]", " "))
           .containsExactly(
               "PUT avro",
               "PUT json",
               "PUT avro",
-              "PUT checksums",
               "HEAD parquet",
               "PUT state",
               "PUT text",
               "visible",
+              "PUT pointer record",
               "PUT state");
     }
     assertThat(fixture.loadIcebergTable().operations().current().previousFiles()).hasSize(100);
@@ -233,7 +235,7 @@ class CommitterTest {
             .toList();
     Committer committer = new Committer(job);
     committer.addFragment(new Fragment(0, job.getGeneration(0), null, "attempt", files, null));
-    assertThat(fixture.listPaths("metadata/job/")).hasSize(2);
+    assertThat(fixture.listPaths("metadata/job/")).hasSize(1);
     stageBatch(job, 1, "us:1");
     committer.commitJob();
     assertThat(fixture.readRows()).hasSize(201).doesNotHaveDuplicates();

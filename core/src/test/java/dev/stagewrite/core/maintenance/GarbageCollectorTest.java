@@ -5,21 +5,30 @@ import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
 import static dev.stagewrite.core.job.WriteMode.OVERWRITE_PARTITIONS;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static dev.stagewrite.core.testing.TestTable.stageBatch;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.ListPage;
+import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +43,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GarbageCollectorTest {
   private final TestTable fixture = new TestTable();
@@ -182,7 +192,7 @@ class GarbageCollectorTest {
   void deletesNothingIfPointerIsMissing() {
     commitWithReplays();
     fixture.store.getObjects().remove(fixture.table.getLayout().getPointer());
-    assertFailure(() -> collector.collectTable(false), ErrorCode.FAILURE, "missing or older");
+    assertFailure(() -> collector.collectTable(false), ErrorCode.CORRUPT_DATA, "stagewrite repair");
     assertThat(fixture.listPaths("data/")).hasSize(6);
   }
 
@@ -299,23 +309,29 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void keepsFilesOfTableThatIsReachedThroughAnotherLocation() {
-    commitWithReplays();
-    Location alias = Location.parse("s3://warehouse/copy");
-    fixture
-        .listPaths("")
-        .forEach(
-            path ->
-                fixture.table.writeFile(
-                    alias.resolve(path),
-                    fixture.store.readObject(TestTable.LOCATION.resolve(path))));
-    new GarbageCollector(Table.at(fixture.table.getEnvironment(), alias)).collectTable(false);
-    assertThat(
-            fixture
-                .store
-                .listPage(alias.resolve("data"), ObjectStore.Depth.DESCENDANTS, null)
-                .objects())
-        .hasSize(3);
+  void keepsFilesOfTableThatIsReachedThroughSymbolicLink(@TempDir Path directory)
+      throws IOException {
+    Environment environment = Environment.of(new LocalObjectStore());
+    Job job =
+        requireNonNull(
+            new JobOpener(Table.at(environment, Location.of(directory.resolve("table"))))
+                .openJob(
+                    "job",
+                    Map.of(),
+                    head ->
+                        JobDefinition.of(
+                            OVERWRITE,
+                            SchemaAssigner.assignDefinition(
+                                TestTable.SCHEMA, List.of(), OVERWRITE, head),
+                            1))
+                .job());
+    Location winner = stageBatch(job, 0, "a").files().get(0).location();
+    Location loser = TestTable.writeRow(job.startAttempt(0), "replay").location();
+    new Committer(job).commitJob();
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("table"));
+    new GarbageCollector(Table.at(environment, Location.of(link))).collectTable(false);
+    assertThat(winner.toPath()).exists();
+    assertThat(loser.toPath()).doesNotExist();
   }
 
   private Job commitWithReplays() {
@@ -328,9 +344,7 @@ class GarbageCollectorTest {
   private void assertOnlyReferencedObjectsRemain() {
     assertThat(fixture.readRows()).containsExactly("a", "b", "c");
     assertThat(fixture.listPaths("data/")).hasSize(3);
-    assertThat(fixture.listPaths("metadata/job/"))
-        .as("two manifests, their checksum files and the list")
-        .hasSize(5);
+    assertThat(fixture.listPaths("metadata/job/")).as("two manifests and the list").hasSize(3);
     assertThat(fixture.listPaths("_jobs/")).allMatch(path -> path.contains("/plans/"));
   }
 }

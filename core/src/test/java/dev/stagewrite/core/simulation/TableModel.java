@@ -10,7 +10,6 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.ChecksumFile;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
@@ -118,7 +117,9 @@ final class TableModel {
         "P6: %s was deleted while a retained version references it",
         location);
     checkInvariant(
-        !location.getName().equals("state") && !location.equals(table.getLayout().getPointer()),
+        !location.getName().equals("state")
+            && !location.uri().contains("/_pointers/")
+            && !location.equals(table.getLayout().getPointer()),
         "%s must never be deleted",
         location);
     states.forEach(
@@ -148,6 +149,7 @@ final class TableModel {
       String[] path = World.TABLE.relativize(location).orElseThrow().split("/");
       boolean isKept =
           referencedObjects.contains(location)
+              || path[0].equals("_pointers")
               || location.equals(table.getLayout().getPointer())
               || location.equals(table.getLayout().getJobState(path[1]));
       if (path[0].equals("_jobs")) {
@@ -175,7 +177,7 @@ final class TableModel {
       plans.put(jobId, Job.load(table, jobId, state).getPlan());
     } else {
       checkInvariant(
-          !previous.hasEnded(),
+          !previous.hasEnded() || (previous.result() != null && state.equals(previous.toExpired())),
           "P3: job %s left its final state %s for %s",
           jobId,
           previous.status(),
@@ -292,12 +294,7 @@ final class TableModel {
               file -> Location.parse(file.location()));
       snapshot
           .allManifests(table.getFileIo())
-          .forEach(
-              manifest ->
-                  references.addAll(
-                      List.of(
-                          Location.parse(manifest.path()),
-                          ChecksumFile.getLocation(Location.parse(manifest.path())))));
+          .forEach(manifest -> references.add(Location.parse(manifest.path())));
     } catch (StagewriteException e) {
       throw new AssertionError("P1: version " + version + " is unreadable: " + e.getMessage(), e);
     }

@@ -1,12 +1,16 @@
 package dev.stagewrite.query.inspect;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.iceberg.Snapshot;
 
 /**
  * Detects a committed job that the table's history lacks, as after a store accepted a stale write
@@ -15,35 +19,45 @@ import org.apache.iceberg.Snapshot;
 final class CommitHistory {
   private CommitHistory() {}
 
+  /** Reads the head; a pointer that was lost or restored is a verification mismatch. */
+  static TableHead loadHead(Table table) {
+    try {
+      return table.loadHead();
+    } catch (StagewriteException e) {
+      throw e.getCode() == ErrorCode.CORRUPT_DATA
+          ? new StagewriteException(
+              ErrorCode.VERIFICATION_MISMATCH, StagewriteException.describeFailure(e), e)
+          : e;
+    }
+  }
+
   /**
    * Reports each version that is missing or has two jobs. {@code head} must have been read after
    * {@code states}.
    */
   static void checkHistory(
-      Map<String, JobState> states, TableHead head, Consumer<String> problems) {
+      Table table, Map<String, JobState> states, TableHead head, Consumer<String> problems) {
     Map<Long, String> jobIdsByVersion = new HashMap<>();
-    for (Snapshot snapshot : head.metadata().snapshots()) {
-      jobIdsByVersion.put(
-          snapshot.sequenceNumber(), snapshot.summary().get(TableHead.JOB_ID_PROPERTY));
-    }
-    long lastVersion = head.metadata().lastSequenceNumber();
     states.forEach(
         (jobId, state) -> {
           CommitResult result = state.result();
           if (result == null) {
             return;
           }
-          String owner = jobIdsByVersion.computeIfAbsent(result.version(), version -> jobId);
-          if (result.version() > lastVersion || !owner.equals(jobId)) {
-            problems.accept(
-                "The history is broken: job '"
-                    + jobId
-                    + "' committed version "
-                    + result.version()
-                    + ", but "
-                    + (result.version() > lastVersion
-                        ? "the table ends at version " + lastVersion
-                        : "so did job '" + owner + "'"));
+          try {
+            new StateReconciler(table, jobId).checkCommit(state, Optional.of(head));
+            String owner = jobIdsByVersion.putIfAbsent(result.version(), jobId);
+            if (owner != null) {
+              problems.accept(
+                  "Jobs '"
+                      + owner
+                      + "' and '"
+                      + jobId
+                      + "' both committed version "
+                      + result.version());
+            }
+          } catch (StagewriteException e) {
+            problems.accept(StagewriteException.describeFailure(e));
           }
         });
   }

@@ -8,7 +8,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.ChecksumFile;
+import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
@@ -69,8 +69,8 @@ public final class TableVerifier {
     // Before the head, which must then include every job that had committed.
     Map<String, JobState> states =
         readMetadata(() -> new JobInspector(table).listStates(), problems::add).orElse(Map.of());
-    TableHead head = table.loadHead();
-    CommitHistory.checkHistory(states, head, problems::add);
+    TableHead head = CommitHistory.loadHead(table);
+    CommitHistory.checkHistory(table, states, head, problems::add);
     Snapshot snapshot = head.getSnapshot(version);
     String jobId = snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
     if (jobId == null) {
@@ -160,43 +160,32 @@ public final class TableVerifier {
         .parallelism()
         .map(
             manifests,
-            manifest -> {
-              Optional<ChecksumFile> checksums =
-                  readMetadata(
-                      () -> ChecksumFile.read(environment.store(), manifest.location()), problems);
-              return readMetadata(
-                      () -> {
-                        List<RecordedFile> files = new ArrayList<>();
-                        SnapshotFiles.forEachLiveFile(
-                            manifest,
-                            environment.store().readObject(manifest.location()),
-                            metadata.spec(manifest.specId()),
-                            file -> {
-                              Location location = Location.parse(file.location());
-                              Integer crc32c =
-                                  checksums
-                                      .map(
-                                          recorded ->
-                                              recorded.crc32cByName().get(location.getName()))
-                                      .orElse(null);
-                              if (crc32c == null && checksums.isPresent()) {
-                                problems.accept(location + " has no recorded CRC32C");
-                              }
-                              files.add(
-                                  new RecordedFile(
-                                      location,
-                                      file.fileSizeInBytes(),
-                                      file.recordCount(),
-                                      crc32c));
-                            });
-                        return files;
-                      },
-                      problems)
-                  .orElse(List.of());
-            })
+            manifest ->
+                readMetadata(() -> readManifestEntries(metadata, manifest), problems)
+                    .orElse(List.of()))
         .stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  private List<RecordedFile> readManifestEntries(
+      TableMetadata metadata, ManifestDescriptor manifest) {
+    byte[] content = environment.store().readObject(manifest.location());
+    DataFileChecksums checksums =
+        DataFileChecksums.read(environment.store(), manifest.location(), content);
+    List<RecordedFile> files = new ArrayList<>();
+    SnapshotFiles.forEachLiveFile(
+        manifest,
+        content,
+        metadata.spec(manifest.specId()),
+        file ->
+            files.add(
+                new RecordedFile(
+                    Location.parse(file.location()),
+                    file.fileSizeInBytes(),
+                    file.recordCount(),
+                    checksums.getCrc32c(file))));
+    return files;
   }
 
   private static <T> Optional<T> readMetadata(Supplier<T> reader, Consumer<String> problems) {

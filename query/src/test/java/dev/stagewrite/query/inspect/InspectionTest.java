@@ -132,9 +132,6 @@ class InspectionTest {
             problem -> assertThat(problem).contains(files.get(0) + " has crc32c"),
             problem -> assertThat(problem).contains(files.get(1) + " has sizeBytes"),
             problem -> assertThat(problem).contains(files.get(2) + " does not exist"));
-    Files.delete(listFiles(".checksums").get(0));
-    assertThat(verifier.verifyTable(table, null, false).problems())
-        .anyMatch(problem -> problem.contains(".checksums"));
   }
 
   @Test
@@ -195,6 +192,11 @@ class InspectionTest {
     byte[] staleContent = Files.readAllBytes(pointer);
     publishJob(createRequest("lost", SQL));
     Files.write(pointer, staleContent);
+    assertThatThrownBy(() -> verifier.verifyTable(table, null, false))
+        .hasMessageContaining("stagewrite repair")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
+    Files.delete(table.toPath().resolve("_pointers/2"));
     assertThat(verifier.verifyTable(table, null, false).problems())
         .singleElement()
         .asString()

@@ -1,0 +1,122 @@
+package dev.stagewrite.core.job;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.iceberg.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the values that the version pointer had, from a listing of the metadata files. It serves
+ * {@code repair}, and tables of release 0.1.0, which have no pointer records.
+ */
+public final class PointerHistory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PointerHistory.class);
+
+  private final Table table;
+
+  public PointerHistory(Table table) {
+    this.table = table;
+  }
+
+  /**
+   * Refuses a head of release 0.1.0, or a missing one, if the metadata files prove that the pointer
+   * was ahead of it. Pointer records cover every other head, for which this sends no request.
+   */
+  public void checkHead(Optional<TableHead> head) {
+    if (head.filter(TableHead::hasChecksum).isPresent()) {
+      return;
+    }
+    long number = head.map(TableHead::getNumber).orElse(0L);
+    NavigableMap<Long, List<String>> laterValues;
+    try {
+      laterValues = listValues().tailMap(number, false);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      // A job must not depend on listings. Cleanup does, and repeats this check.
+      LOGGER.warn(
+          "table={} was not checked for a lost version pointer: {}",
+          table.getLocation(),
+          e.getMessage());
+      return;
+    }
+    if (!laterValues.isEmpty()
+        && (laterValues.lastKey() > number + 1
+            || laterValues.lastEntry().getValue().stream().anyMatch(this::isCommitted))
+        && table.findHead().map(TableHead::getNumber).orElse(0L) == number) {
+      throw table.describeContradiction(
+          "the version pointer is "
+              + head.map(found -> "at " + found.pointerValue()).orElse("missing")
+              + ", although it had reached number "
+              + (number + 1));
+    }
+  }
+
+  /**
+   * Returns the pointer values of all metadata files by their number, unpublished ones included.
+   */
+  public NavigableMap<Long, List<String>> listValues() {
+    NavigableMap<Long, List<String>> values = new TreeMap<>();
+    table
+        .getStore()
+        .forEachPage(
+            table.getLayout().getMetadataPrefix(),
+            ObjectStore.Depth.CHILDREN,
+            page ->
+                page.objects().stream()
+                    .flatMap(
+                        object -> table.getLayout().findPointerValue(object.location()).stream())
+                    .forEach(
+                        value ->
+                            values
+                                .computeIfAbsent(
+                                    TableHead.parseNumber(value).orElseThrow(),
+                                    number -> new ArrayList<>())
+                                .add(value)));
+    return values;
+  }
+
+  /**
+   * Returns the head that a pointer value names, without an ETag, or empty if its file is missing.
+   */
+  public Optional<TableHead> findHead(String pointerValue) {
+    Location location = table.getLayout().getMetadataFile(pointerValue);
+    return table
+        .getStore()
+        .getObject(location)
+        .map(
+            file ->
+                new TableHead(
+                    pointerValue, "", Table.parseMetadata(location, file.content()), false, false));
+  }
+
+  /** Returns the snapshot that the update to {@code head} added, or empty for maintenance. */
+  public static Optional<Snapshot> findAddedSnapshot(TableHead head) {
+    return Optional.of(head.metadata().currentSnapshot())
+        .filter(snapshot -> snapshot.timestampMillis() == head.metadata().lastUpdatedMillis());
+  }
+
+  private boolean isCommitted(String pointerValue) {
+    return findHead(pointerValue)
+        .flatMap(PointerHistory::findAddedSnapshot)
+        .map(CommitResult::of)
+        .flatMap(
+            added ->
+                new JobStateMachine(table, added.jobId())
+                    .findState()
+                    .map(found -> found.state().result())
+                    .filter(result -> result.version() == added.version()))
+        .isPresent();
+  }
+}

@@ -1,0 +1,285 @@
+package dev.stagewrite.core.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ListPage;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.AvroHeader;
+import dev.stagewrite.core.table.NewTableChecker;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a job's state with the table, either of which may have been lost or restored (rules 25
+ * and 26). Thread-safe.
+ */
+public final class StateReconciler {
+  /** The plan id, plan hash and options hash of a rebuilt state whose manifest list lacks them. */
+  public static final String UNKNOWN = "";
+
+  private static final String STATE_PROPERTY = "stagewrite.job-state";
+
+  /** A state, empty if the job was never opened, and a head that was read after it and agrees. */
+  public record Reconciled(
+      Optional<JobStateMachine.Observation> observation, Optional<TableHead> head) {}
+
+  private final Table table;
+  private final String jobId;
+  private final JobStateMachine stateMachine;
+
+  public StateReconciler(Table table, String jobId) {
+    this.table = table;
+    this.jobId = jobId;
+    this.stateMachine = new JobStateMachine(table, jobId);
+  }
+
+  /** Returns the property of a manifest list from which {@link #recordCommit} rebuilds a state. */
+  public static Map<String, String> encodeProperty(JobState openState) {
+    return Map.of(STATE_PROPERTY, new String(JobState.FORMAT.encodeRecord(openState), UTF_8));
+  }
+
+  /**
+   * Reads the state and then the head. A missing or OPEN state becomes COMMITTED if a retained
+   * snapshot names the job.
+   *
+   * @throws StagewriteException CORRUPT_DATA if the job is COMMITTED and the head contradicts that
+   */
+  public Reconciled reconcileState() {
+    while (true) {
+      Optional<JobStateMachine.Observation> observation = stateMachine.findState();
+      Optional<TableHead> head = table.findHead();
+      JobState state = observation.map(JobStateMachine.Observation::state).orElse(null);
+      if (state != null && state.status() != JobState.Status.OPEN) {
+        checkCommit(state, head);
+      } else if (head.flatMap(found -> found.findSnapshotOfJob(jobId)).isPresent()) {
+        recordCommit(observation.orElse(null), head.get());
+        continue;
+      }
+      return new Reconciled(observation, head);
+    }
+  }
+
+  /**
+   * Tries to replace {@code previous}, which is null for a missing state, by COMMITTED. {@code
+   * head} must have the job's snapshot.
+   */
+  public Optional<JobStateMachine.Observation> recordCommit(
+      JobStateMachine.@Nullable Observation previous, TableHead head) {
+    Snapshot snapshot = head.findSnapshotOfJob(jobId).orElseThrow();
+    JobState state = previous != null ? previous.state() : rebuildOpenState(snapshot);
+    table.ensurePointerRecord(head);
+    return stateMachine.writeState(
+        previous, state.toCommitted(CommitResult.of(snapshot), head.metadata().uuid()));
+  }
+
+  /**
+   * Records that the job is COMMITTED and that its snapshot in {@code head} may be dropped. Until
+   * then the snapshot is the evidence of the commit (rules 8 and 25).
+   */
+  public void recordExpiry(TableHead head) {
+    Optional<JobStateMachine.Observation> current = stateMachine.findState();
+    while (current
+        .filter(
+            found -> found.state().isExpired() || found.state().status() == JobState.Status.ABORTED)
+        .isEmpty()) {
+      JobStateMachine.Observation previous = current.orElse(null);
+      current =
+          (previous != null && previous.state().hasEnded()
+                  ? stateMachine.writeState(previous, previous.state().toExpired())
+                  : recordCommit(previous, head))
+              .or(stateMachine::findState);
+    }
+  }
+
+  /** Refuses a COMMITTED {@code state} that {@code head}, which was read after it, contradicts. */
+  public void checkCommit(JobState state, Optional<TableHead> head) {
+    Optional<String> contradiction = findContradiction(state, head);
+    // An expiry between the two reads has changed the state.
+    if (contradiction.isPresent()
+        && stateMachine
+            .findState()
+            .filter(found -> !found.state().equals(state))
+            .filter(found -> findContradiction(found.state(), head).isEmpty())
+            .isEmpty()) {
+      throw table.describeContradiction(contradiction.get());
+    }
+  }
+
+  private static Optional<String> findContradiction(JobState state, Optional<TableHead> head) {
+    CommitResult result = state.result();
+    if (result == null) {
+      return Optional.empty();
+    }
+    boolean lacksSnapshot =
+        state.tableUuid() != null
+            && !state.isExpired()
+            && head.flatMap(found -> found.findSnapshot(result.version())).isEmpty();
+    return (head.isEmpty()
+            ? Optional.of("the version pointer is missing")
+            : findExclusion(state, head.get()))
+        .or(
+            () ->
+                Optional.of("that version is neither retained nor expired")
+                    .filter(reason -> lacksSnapshot))
+        .map(
+            reason ->
+                "job '"
+                    + result.jobId()
+                    + "' committed version "
+                    + result.version()
+                    + ", but "
+                    + reason);
+  }
+
+  /** Returns the proof that the history of {@code head} does not include a committed job. */
+  public static Optional<String> findExclusion(JobState state, TableHead head) {
+    CommitResult result = state.result();
+    if (result == null) {
+      return Optional.empty();
+    }
+    if (state.tableUuid() != null && !head.metadata().uuid().equals(state.tableUuid())) {
+      return Optional.of("it did so in another table, with tableUuid=" + state.tableUuid());
+    }
+    if (result.version() > head.metadata().lastSequenceNumber()) {
+      return Optional.of("the table ends at version " + head.metadata().lastSequenceNumber());
+    }
+    return head.findSnapshot(result.version())
+        .map(snapshot -> snapshot.summary().get(TableHead.JOB_ID_PROPERTY))
+        .filter(owner -> !owner.equals(result.jobId()))
+        .map(owner -> "so did job '" + owner + "'");
+  }
+
+  /**
+   * Refuses a job without a snapshot whose files a retained version references: it was published in
+   * an expired version, and its state was lost or restored. It sends no request unless a version
+   * after {@code baseVersion} has expired.
+   */
+  public void checkUnpublished(TableHead head, long baseVersion) {
+    List<Snapshot> oldestSnapshots =
+        head.findSnapshotsWithExpiredParent().stream()
+            .filter(snapshot -> snapshot.sequenceNumber() > baseVersion + 1)
+            .toList();
+    if (oldestSnapshots.isEmpty() || !mayHaveDataFiles()) {
+      return;
+    }
+    for (Snapshot snapshot : oldestSnapshots) {
+      if (referencesDataFile(snapshot, baseVersion)
+          && stateMachine.findState().filter(found -> found.state().hasEnded()).isEmpty()) {
+        throw StagewriteException.of(
+            ErrorCode.CORRUPT_DATA,
+            "Job '%s' is refused: version %d of table %s contains its files, so it was already published, and its state %s was lost or restored. Use another job id for new rows",
+            jobId,
+            snapshot.sequenceNumber(),
+            table.getLocation(),
+            table.getLayout().getJobState(jobId));
+      }
+    }
+  }
+
+  /**
+   * Returns the result of {@code planning}, after checking beside it that the job may get a new
+   * plan on {@code head}.
+   */
+  <T> T callWithOpenChecks(Optional<TableHead> head, Supplier<T> planning) {
+    if (head.isEmpty()) {
+      NewTableChecker.checkName(table.getLocation());
+    }
+    CompletableFuture<Void> checks =
+        CompletableFuture.runAsync(
+            () -> {
+              new PointerHistory(table).checkHead(head);
+              table.callWithHead(
+                  head,
+                  current -> {
+                    current.ifPresent(found -> checkUnpublished(found, 0));
+                    return current;
+                  });
+            },
+            table.getEnvironment().parallelism().executor());
+    T result = planning.get();
+    try {
+      checks.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return result;
+  }
+
+  /** The listing only saves reading the manifests, so a job does not depend on it. */
+  private boolean mayHaveDataFiles() {
+    try {
+      ListPage page =
+          table
+              .getStore()
+              .listPage(
+                  table.getLayout().getDataPrefix().resolve(jobId),
+                  ObjectStore.Depth.DESCENDANTS,
+                  null);
+      return !page.objects().isEmpty() || page.nextToken() != null;
+    } catch (StagewriteException e) {
+      return true;
+    }
+  }
+
+  private boolean referencesDataFile(Snapshot snapshot, long baseVersion) {
+    AtomicBoolean isReferenced = new AtomicBoolean();
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            SnapshotFiles.readManifestList(table.getStore(), snapshot).stream()
+                .filter(manifest -> manifest.sequenceNumber() > baseVersion)
+                .toList(),
+            manifest ->
+                SnapshotFiles.forEachLiveLocation(
+                    manifest,
+                    table.getStore().readObject(manifest.location()),
+                    location -> {
+                      if (TableLayout.getJobIdOfFile(location).equals(jobId)) {
+                        isReferenced.set(true);
+                      }
+                    }));
+    return isReferenced.get();
+  }
+
+  /** Returns the state that the job had before it committed {@code snapshot}. */
+  public JobState rebuildOpenState(Snapshot snapshot) {
+    Location location = Location.parse(snapshot.manifestListLocation());
+    String record =
+        AvroHeader.readProperties(location, table.getStore().readObject(location))
+            .get(STATE_PROPERTY);
+    return record != null
+        ? JobState.FORMAT.decodeRecord(record.getBytes(UTF_8), location)
+        : new JobState(
+            JobState.Status.OPEN,
+            0,
+            UNKNOWN,
+            UNKNOWN,
+            List.of(),
+            UNKNOWN,
+            snapshot.timestampMillis(),
+            snapshot.timestampMillis(),
+            null,
+            null,
+            null,
+            null,
+            false);
+  }
+}
