@@ -197,7 +197,9 @@ class IcebergInputTest extends IcebergTestBase {
       for (int value : List.of(3, 1, 2)) {
         appendFile(
             fixture.writeParquet(
-                "table/data/" + value, "SELECT " + value + " AS x", "FIELD_IDS {x: 1}"),
+                "table/data/" + value + ".parquet",
+                "SELECT " + value + " AS x",
+                "FIELD_IDS {x: 1}"),
             DataFiles.builder(table.spec()));
       }
       assertThat(readRows()).containsExactly("3", "1", "2");
