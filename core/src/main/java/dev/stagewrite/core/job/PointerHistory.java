@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
@@ -98,7 +99,11 @@ public final class PointerHistory {
         .map(
             file ->
                 new TableHead(
-                    pointerValue, "", Table.parseMetadata(location, file.content()), false, false));
+                    pointerValue,
+                    "",
+                    Table.parseMetadata(location, file.content()),
+                    false,
+                    MetadataChecksum.verifyChecksum(location, file.content())));
   }
 
   /** Returns the snapshot that the update to {@code head} added, or empty for maintenance. */

@@ -45,10 +45,7 @@ public final class LocalFiles {
     return findAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
   }
 
-  /**
-   * Returns the entries of {@code directory}, or none if it is not a directory. A dangling link is
-   * an error, because its target may be on an unmounted volume, unless its name is hidden.
-   */
+  /** Returns the entries of {@code directory}, or none if it is not a directory. */
   static Map<Path, BasicFileAttributes> listChildren(Path directory) throws IOException {
     Map<Path, BasicFileAttributes> children = new HashMap<>();
     if (!isDirectory(directory)) {
@@ -56,14 +53,7 @@ public final class LocalFiles {
     }
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
-        Optional<BasicFileAttributes> attributes = findAttributes(path);
-        if (attributes.isPresent()) {
-          children.put(path, attributes.get());
-        } else if (Files.isSymbolicLink(path)
-            && !String.valueOf(path.getFileName()).startsWith(".")) {
-          throw new FileSystemException(
-              path.toString(), null, "the target of the symbolic link does not exist");
-        }
+        findAttributes(path).ifPresent(attributes -> children.put(path, attributes));
       }
     } catch (NoSuchFileException e) {
       return children;

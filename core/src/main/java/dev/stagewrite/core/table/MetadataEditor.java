@@ -196,11 +196,12 @@ public final class MetadataEditor {
     setCurrentSnapshot(snapshot.snapshotId());
   }
 
-  /** Removes snapshots that no reference names. */
+  /** Removes snapshots other than the current one, and their tags. */
   public void removeSnapshots(Set<Long> snapshotIds) {
     Predicate<JsonNode> isRemoved =
         node -> snapshotIds.contains(node.get("snapshot-id").longValue());
     root.withArrayProperty("snapshots").removeIf(isRemoved);
+    root.withObjectProperty("refs").removeIf(isRemoved);
     // The log must have no gap, or a query as of a time in the gap would read an earlier version.
     List<JsonNode> log = new ArrayList<>();
     for (JsonNode entry : root.withArrayProperty("snapshot-log")) {

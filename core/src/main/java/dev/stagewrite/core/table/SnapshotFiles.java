@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFiles;
@@ -137,7 +136,9 @@ public final class SnapshotFiles {
         consumer.accept(file);
         fileCount++;
       }
-    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+    } catch (StagewriteException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
       throw describeCorruption(manifest.location(), e);
     }
     checkFileCount(manifest.location().uri(), fileCount, manifest.countLiveFiles());

@@ -89,15 +89,6 @@ class LocalObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void listingRefusesDanglingLinkUnlessItIsHidden() throws IOException {
-    Files.createSymbolicLink(directory.resolve(".#editor-lock"), Path.of("missing"));
-    assertThat(listNames(getRoot(), ObjectStore.Depth.DESCENDANTS)).isEmpty();
-    Files.createSymbolicLink(directory.resolve("month=2"), Path.of("missing"));
-    assertFailure(
-        ErrorCode.FAILURE, "month=2", () -> listNames(getRoot(), ObjectStore.Depth.DESCENDANTS));
-  }
-
-  @Test
   void syncsNewDirectoriesThenContentThenName(@TempDir Path recordingDirectory) throws IOException {
     Path recordingFile = recordingDirectory.resolve("syncs.jfr");
     try (Recording recording = new Recording()) {

@@ -1,0 +1,338 @@
+package dev.stagewrite.core.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.AvroRewriter;
+import dev.stagewrite.core.table.DataFileChecksums;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.MetadataEditor;
+import dev.stagewrite.core.table.NewTableChecker;
+import dev.stagewrite.core.table.PointerRecord;
+import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the retained versions and the ended jobs of a table to an independent table at another
+ * location. Jobs and maintenance may run on the source meanwhile. Repeating a copy transfers only
+ * what is new. The source may itself have been moved by other means.
+ */
+public final class TableCopier {
+  private static final int BUFFERED_MEBIBYTE_LIMIT = 512;
+  private static final int READ_SIZE_BYTES = 64 << 20;
+  private static final int MANIFEST_CONCURRENCY = 8;
+
+  /**
+   * The result of a copy.
+   *
+   * @param version the current version of the copy
+   * @param copiedFileCount the data files that this call transferred
+   * @param skippedJobs jobs that had not ended in the copied version
+   */
+  public record CopyReport(
+      Location table,
+      long version,
+      long copiedFileCount,
+      long copiedSizeBytes,
+      List<String> skippedJobs) {}
+
+  private final Table source;
+  private final Table target;
+  private final Parallelism parallelism;
+  private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
+  private final Semaphore bufferedMebibytes = new Semaphore(BUFFERED_MEBIBYTE_LIMIT, true);
+  private final AtomicLong copiedFileCount = new AtomicLong();
+  private final AtomicLong copiedSizeBytes = new AtomicLong();
+
+  private TableCopier(Table source, Table target) {
+    this.source = source;
+    this.target = target;
+    this.parallelism = source.getEnvironment().parallelism();
+  }
+
+  /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
+  public static CopyReport copyTable(Table source, Table target) {
+    if (source.getLayout().isRoot(target.getLocation())
+        || source.getLocation().relativize(target.getLocation()).isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot copy table %s into itself, to %s", source.getLocation(), target.getLocation());
+    }
+    NewTableChecker.checkName(target.getLocation());
+    return new TableCopier(source, target).copyVersions();
+  }
+
+  private CopyReport copyVersions() {
+    TableHead previous = target.findHead().orElse(null);
+    Map<String, JobState> targetStates = new JobInspector(target).listStates();
+    TableHead head = source.loadHeadOfAnyLocation();
+    checkTarget(head, previous, targetStates.values());
+    head = copySnapshots(head);
+    new PrefixLister(source).awaitFreshListings();
+    List<String> skippedJobs = copyJobs(head, targetStates);
+    if (previous == null || !previous.pointerValue().equals(head.pointerValue())) {
+      target.writeFile(
+          target.getLayout().getMetadataFile(head.pointerValue()),
+          MetadataEditor.encodeCopy(
+              head.metadata(), target.getLocation(), uri -> resolveFile(target, uri).uri()));
+      if (!target.applyUpdate(
+              new PointerUpdate(
+                  previous == null ? null : previous.pointerEtag(), head.pointerValue()))
+          && !target.loadHead().pointerValue().equals(head.pointerValue())) {
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT, "Table %s changed during the copy", target.getLocation());
+      }
+    }
+    target.createPointerRecord(head.pointerValue());
+    long number = head.getNumber();
+    copyMissingObjects(
+        TableLayout::getPointerRecordPrefix,
+        name -> name.matches("[0-9]{1,18}") && Long.parseLong(name) < number);
+    return new CopyReport(
+        target.getLocation(),
+        head.getCurrentVersion(),
+        copiedFileCount.get(),
+        copiedSizeBytes.get(),
+        skippedJobs);
+  }
+
+  private void checkTarget(
+      TableHead head, @Nullable TableHead previous, Collection<JobState> targetStates) {
+    boolean hasOwnJob =
+        targetStates.stream()
+            .anyMatch(
+                state ->
+                    !state.hasEnded() || StateReconciler.findExclusion(state, head).isPresent());
+    if (hasOwnJob || (previous != null && !isAncestor(previous, head))) {
+      throw StagewriteException.ofInvalidInput(
+          "%s holds a table that is not an unchanged earlier copy of %s",
+          target.getLocation(), source.getLocation());
+    }
+  }
+
+  private boolean isAncestor(TableHead previous, TableHead head) {
+    Location record = source.getLayout().getPointerRecord(previous.getNumber());
+    return head.getMetadataFileNames()
+            .contains(source.getLayout().getMetadataFile(previous.pointerValue()).getName())
+        || source
+            .getStore()
+            .getObject(record)
+            .flatMap(object -> PointerRecord.decodeValue(record, object))
+            .equals(Optional.of(previous.pointerValue()));
+  }
+
+  /** Returns the head that was copied, which is a later one if cleanup deleted a file meanwhile. */
+  private TableHead copySnapshots(TableHead head) {
+    try {
+      head.metadata().snapshots().forEach(snapshot -> copySnapshot(head, snapshot));
+      return head;
+    } catch (StagewriteException e) {
+      TableHead newHead =
+          e.getCode() == ErrorCode.OBJECT_CHANGED ? source.loadHeadOfAnyLocation() : head;
+      if (newHead.pointerValue().equals(head.pointerValue())) {
+        throw e;
+      }
+      return copySnapshots(newHead);
+    }
+  }
+
+  /** A list or manifest is written after what it references, so an existing one is complete. */
+  private void copySnapshot(TableHead head, Snapshot snapshot) {
+    Location copy = resolveFile(target, snapshot.manifestListLocation());
+    if (target.getStore().headObject(copy).isPresent()) {
+      return;
+    }
+    byte[] content =
+        source.getStore().readObject(resolveFile(source, snapshot.manifestListLocation()));
+    parallelism
+        .limitTo(MANIFEST_CONCURRENCY)
+        .forEach(
+            SnapshotFiles.decodeManifestList(snapshot, content).stream()
+                .filter(manifest -> !manifestCopies.containsKey(manifest.location().uri()))
+                .toList(),
+            manifest ->
+                manifestCopies.put(
+                    manifest.location().uri(),
+                    target
+                        .getStore()
+                        .headObject(resolveFile(target, manifest.location().uri()))
+                        .orElseGet(() -> copyManifest(manifest, head.getSpec(snapshot)))));
+    target.writeFile(
+        copy,
+        AvroRewriter.relocateManifestList(content, uri -> requireNonNull(manifestCopies.get(uri))));
+  }
+
+  private ObjectInfo copyManifest(ManifestDescriptor manifest, PartitionSpec spec) {
+    Location original = resolveFile(source, manifest.location().uri());
+    byte[] content = source.getStore().readObject(original);
+    DataFileChecksums checksums = DataFileChecksums.read(source.getStore(), original, content);
+    List<DataFile> files = new ArrayList<>();
+    List<@Nullable Integer> entryChecksums =
+        new ArrayList<>(
+            Collections.nCopies(
+                Math.toIntExact(manifest.countLiveFiles() + manifest.deletedFileCount()), null));
+    SnapshotFiles.forEachLiveFile(
+        manifest,
+        content,
+        spec,
+        file -> {
+          files.add(file.copyWithoutStats());
+          entryChecksums.set(Math.toIntExact(file.pos()), checksums.getCrc32c(file));
+        });
+    parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
+    Location copy = resolveFile(target, original.uri());
+    byte[] newContent =
+        AvroRewriter.relocateManifest(
+            content,
+            uri -> resolveFile(target, uri).uri(),
+            DataFileChecksums.encodeProperty(entryChecksums));
+    target.writeFile(copy, newContent);
+    return new ObjectInfo(copy, newContent.length, "");
+  }
+
+  private void copyDataFile(DataFile file, @Nullable Integer expectedCrc32c) {
+    Location original = resolveFile(source, file.location());
+    Location copy = resolveFile(target, file.location());
+    long sizeBytes = file.fileSizeInBytes();
+    if (target
+        .getStore()
+        .headObject(copy)
+        .filter(object -> object.sizeBytes() == sizeBytes)
+        .isPresent()) {
+      return;
+    }
+    int mebibytes = (int) Math.min(BUFFERED_MEBIBYTE_LIMIT, (sizeBytes >> 20) + 1);
+    bufferedMebibytes.acquireUninterruptibly(mebibytes);
+    try {
+      List<ByteBuffer> buffers = new ArrayList<>();
+      for (long offset = 0; offset < sizeBytes; offset += READ_SIZE_BYTES) {
+        buffers.add(
+            ByteBuffer.wrap(
+                source
+                    .getStore()
+                    .readBytes(
+                        original,
+                        null,
+                        offset,
+                        (int) Math.min(READ_SIZE_BYTES, sizeBytes - offset))));
+      }
+      Payload payload = Payload.of(buffers);
+      if (expectedCrc32c != null && payload.getCrc32c() != expectedCrc32c) {
+        throw StagewriteException.of(
+            ErrorCode.CORRUPT_DATA,
+            "%s is corrupt: it has crc32c=%08x; expected %08x",
+            original,
+            payload.getCrc32c(),
+            expectedCrc32c);
+      }
+      target.getStore().putObject(copy, payload, WriteCondition.NONE);
+    } finally {
+      bufferedMebibytes.release(mebibytes);
+    }
+    copiedFileCount.incrementAndGet();
+    copiedSizeBytes.addAndGet(sizeBytes);
+  }
+
+  /**
+   * Copies the state of each ended job and the plan of each retained one; returns the other jobs.
+   */
+  private List<String> copyJobs(TableHead head, Map<String, JobState> targetStates) {
+    Map<String, JobState> states = new JobInspector(source).listStates();
+    parallelism.forEach(
+        head.metadata().snapshots(),
+        snapshot -> {
+          CommitResult result = CommitResult.of(snapshot);
+          String jobId = result.jobId();
+          JobState state = states.get(jobId);
+          if (state != null && !targetStates.containsKey(jobId)) {
+            copyMissingObjects(layout -> layout.getPlanPrefix(jobId, state.planId()), name -> true);
+            copyMissingObjects(layout -> layout.getStageRecordPrefix(jobId), name -> true);
+          }
+          if (state != null && !state.hasEnded()) {
+            states.put(jobId, state.toCommitted(result, head.metadata().uuid()));
+          }
+        });
+    List<String> skippedJobs =
+        states.entrySet().stream()
+            .filter(
+                job ->
+                    !job.getValue().hasEnded()
+                        || StateReconciler.findExclusion(job.getValue(), head).isPresent())
+            .map(Map.Entry::getKey)
+            .toList();
+    skippedJobs.forEach(states::remove);
+    parallelism.forEach(
+        states.entrySet().stream()
+            .filter(job -> !job.getValue().equals(targetStates.get(job.getKey())))
+            .toList(),
+        job ->
+            target.writeFile(
+                target.getLayout().getJobState(job.getKey()),
+                JobState.FORMAT.encodeRecord(job.getValue())));
+    return skippedJobs;
+  }
+
+  private void copyMissingObjects(
+      Function<TableLayout, Location> getPrefix, Predicate<String> nameFilter) {
+    Location sourcePrefix = getPrefix.apply(source.getLayout());
+    Location targetPrefix = getPrefix.apply(target.getLayout());
+    Set<String> names = listNames(source, sourcePrefix);
+    names.removeAll(listNames(target, targetPrefix));
+    parallelism.forEach(
+        names.stream().filter(nameFilter).toList(),
+        name ->
+            source
+                .getStore()
+                .getObject(sourcePrefix.resolve(name))
+                .ifPresent(
+                    object -> target.writeFile(targetPrefix.resolve(name), object.content())));
+  }
+
+  private static Set<String> listNames(Table table, Location prefix) {
+    Set<String> names = new TreeSet<>();
+    table
+        .getStore()
+        .forEachPage(
+            prefix,
+            ObjectStore.Depth.DESCENDANTS,
+            page ->
+                page.objects()
+                    .forEach(object -> prefix.relativize(object.location()).ifPresent(names::add)));
+    return names;
+  }
+
+  private static Location resolveFile(Table table, String uri) {
+    return table.getLocation().resolve(TableLayout.getRelativePath(uri));
+  }
+}

@@ -1,0 +1,411 @@
+package dev.stagewrite.core.maintenance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.MetadataEditor;
+import dev.stagewrite.core.table.PointerRecord;
+import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves a contradiction between the version pointer, the pointer records and the job states
+ * (rule 26). It deletes nothing, changes nothing in an intact table, and can be repeated.
+ */
+public final class TableRepairer {
+  /**
+   * What a repair did, or in a dry run would do.
+   *
+   * @param previousPointer null if the pointer was missing or unreadable
+   * @param version the current version afterwards
+   * @param repairedJobs the jobs whose state was rewritten to agree with the table
+   * @param discardedJobs committed jobs that the accepted pointer lacks; they are now aborted
+   * @param droppedVersions versions of the accepted pointer of which a file no longer exists
+   */
+  public record RepairReport(
+      boolean isDryRun,
+      @Nullable String previousPointer,
+      String pointer,
+      long version,
+      List<String> repairedJobs,
+      List<String> discardedJobs,
+      List<Long> droppedVersions) {}
+
+  /** The state of a job; {@code state} is null if the record is corrupt. */
+  private record StoredState(@Nullable JobState state, String etag) {}
+
+  private final Table table;
+  private final TableLayout layout;
+  private final ObjectStore store;
+  private final PrefixLister lister;
+  private final PointerHistory history;
+
+  public TableRepairer(Table table) {
+    this.table = table;
+    this.layout = table.getLayout();
+    this.store = table.getStore();
+    this.lister = new PrefixLister(table);
+    this.history = new PointerHistory(table);
+  }
+
+  /** Moves a lost or outdated pointer to the last committed metadata, and rebuilds job states. */
+  public RepairReport restorePointer(boolean isDryRun) {
+    lister.awaitFreshListings();
+    Map<String, StoredState> states = readStates();
+    Optional<String> newestValue = findNewestValue(states);
+    // Read last, so that the pointer of an intact table is not behind the evidence.
+    Optional<StoredObject> pointer = store.getObject(layout.getPointer());
+    Optional<String> currentValue = pointer.flatMap(TableRepairer::parseValue);
+    String value =
+        currentValue
+            .filter(
+                current ->
+                    parseNumber(current) > newestValue.map(TableRepairer::parseNumber).orElse(0L))
+            .filter(current -> store.headObject(layout.getMetadataFile(current)).isPresent())
+            .or(() -> newestValue)
+            .or(() -> currentValue)
+            .orElseThrow(table::describeAbsence);
+    TableHead head = readHead(value);
+    Map<String, Long> excludedJobs = findExcludedJobs(states, head);
+    if (!excludedJobs.isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Table %s cannot be repaired without loss: its last committed metadata, %s, lacks the committed jobs %s. To see what keeping the current pointer discards, run: stagewrite repair --table %s --accept-pointer --dry-run",
+          table.getLocation(),
+          value,
+          excludedJobs.keySet(),
+          table.getLocation());
+    }
+    if (!isDryRun && !currentValue.equals(Optional.of(value))) {
+      publishUpdate(new PointerUpdate(pointer.map(StoredObject::etag).orElse(null), value));
+    }
+    return new RepairReport(
+        isDryRun,
+        currentValue.orElse(null),
+        value,
+        head.getCurrentVersion(),
+        repairStates(states, head, isDryRun),
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * Keeps the version that the pointer names, and discards every later update. Neither their
+   * version numbers nor their job ids are used again.
+   */
+  public RepairReport acceptPointer(boolean isDryRun) {
+    lister.awaitFreshListings();
+    Map<String, StoredState> states = readStates();
+    Optional<String> newestValue = findNewestValue(states);
+    long lastNumber =
+        Math.max(
+            listRecordNumbers().stream().findFirst().orElse(0L),
+            newestValue.map(TableRepairer::parseNumber).orElse(0L));
+    Optional<StoredObject> pointer = store.getObject(layout.getPointer());
+    String value =
+        pointer
+            .flatMap(TableRepairer::parseValue)
+            .orElseThrow(
+                () ->
+                    StagewriteException.ofInvalidInput(
+                        "%s is missing or unreadable, so it cannot be accepted. Run repair without --accept-pointer to restore it",
+                        layout.getPointer()));
+    TableHead head = readHead(value);
+    Map<String, Long> discardedJobs = findExcludedJobs(states, head);
+    List<Snapshot> droppedSnapshots = new SnapshotChecker(table).findIncompleteSnapshots(head);
+    boolean isOutdated =
+        lastNumber > head.getNumber()
+            || newestValue
+                .filter(newest -> parseNumber(newest) == head.getNumber() && !newest.equals(value))
+                .isPresent();
+    String newValue = value;
+    if (!isDryRun && (isOutdated || !discardedJobs.isEmpty() || !droppedSnapshots.isEmpty())) {
+      // The states come first: after the update, a discarded version looks like an expired one.
+      for (String jobId : discardedJobs.keySet()) {
+        StoredState stored = requireNonNull(states.get(jobId));
+        writeState(
+            jobId,
+            stored,
+            requireNonNull(stored.state())
+                .toAborted(
+                    "repair --accept-pointer discarded its version " + discardedJobs.get(jobId)));
+      }
+      MetadataEditor editor = new MetadataEditor(table, head);
+      discardedJobs.values().forEach(editor::reserveSequenceNumber);
+      editor.removeSnapshots(
+          droppedSnapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet()));
+      PointerUpdate update =
+          table.prepareUpdate(
+              pointer.orElseThrow().etag(), Math.max(lastNumber, head.getNumber()) + 1);
+      newValue = update.pointerValue();
+      Location metadataFile = layout.getMetadataFile(newValue);
+      store.putObject(
+          metadataFile,
+          Payload.of(editor.encodeMetadata(metadataFile)).withReserveAccess(),
+          WriteCondition.NONE);
+      publishUpdate(update);
+    }
+    states.keySet().removeAll(discardedJobs.keySet());
+    return new RepairReport(
+        isDryRun,
+        value,
+        newValue,
+        head.getCurrentVersion(),
+        repairStates(states, readHead(newValue), isDryRun),
+        List.copyOf(discardedJobs.keySet()),
+        droppedSnapshots.stream().map(Snapshot::sequenceNumber).toList());
+  }
+
+  private Map<String, StoredState> readStates() {
+    Map<String, StoredState> states = new ConcurrentSkipListMap<>();
+    store.forEachPage(
+        layout.getStatesPrefix(),
+        ObjectStore.Depth.CHILDREN,
+        page ->
+            table
+                .getEnvironment()
+                .parallelism()
+                .forEach(
+                    page.prefixes(),
+                    prefix -> {
+                      Location location = layout.getJobState(prefix.getName());
+                      store
+                          .getObject(location)
+                          .ifPresent(
+                              object ->
+                                  states.put(prefix.getName(), decodeState(location, object)));
+                    }));
+    return states;
+  }
+
+  private static StoredState decodeState(Location location, StoredObject object) {
+    try {
+      return new StoredState(
+          JobState.FORMAT.decodeRecord(object.content(), location), object.etag());
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      return new StoredState(null, object.etag());
+    }
+  }
+
+  /** Returns the numbers of the pointer records, highest first. */
+  private Set<Long> listRecordNumbers() {
+    Set<Long> numbers = new TreeSet<>(Comparator.reverseOrder());
+    store.forEachPage(
+        layout.getPointerRecordPrefix(),
+        ObjectStore.Depth.DESCENDANTS,
+        page ->
+            page.objects().stream()
+                .map(object -> object.location().getName())
+                .filter(name -> name.matches("[0-9]{1,18}"))
+                .forEach(name -> numbers.add(Long.parseLong(name))));
+    return numbers;
+  }
+
+  /** Returns the last pointer value that a record or, failing that, a metadata file proves. */
+  private Optional<String> findNewestValue(Map<String, StoredState> states) {
+    Set<Long> numbers = listRecordNumbers();
+    NavigableMap<Long, List<String>> values = history.listValues();
+    numbers.addAll(values.keySet());
+    Set<String> loggedNames = new HashSet<>();
+    for (long number : numbers) {
+      Location location = layout.getPointerRecord(number);
+      Optional<StoredObject> record = store.getObject(location);
+      Optional<String> recordedValue =
+          record.flatMap(object -> PointerRecord.decodeValue(location, object));
+      if (recordedValue.isPresent()) {
+        return recordedValue;
+      }
+      for (String value : values.getOrDefault(number, List.of())) {
+        TableHead head = history.findHead(value).orElse(null);
+        if (head != null
+            && (loggedNames.isEmpty()
+                ? wasPublished(head, states, record.isPresent())
+                : loggedNames.contains(layout.getMetadataFile(value).getName()))) {
+          return Optional.of(value);
+        }
+      }
+      // Even unpublished metadata proves that its base was published.
+      values.getOrDefault(number, List.of()).stream()
+          .flatMap(value -> history.findHead(value).stream())
+          .forEach(head -> loggedNames.addAll(head.getMetadataFileNames()));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Judges metadata that nothing refers to. A tag, rollback or expiry of release 0.1.0 leaves no
+   * evidence, so it counts as published unless the pointer is intact at its base.
+   */
+  private boolean wasPublished(TableHead head, Map<String, StoredState> states, boolean hasRecord) {
+    Snapshot snapshot = PointerHistory.findAddedSnapshot(head).orElse(null);
+    if (snapshot == null) {
+      return hasRecord
+          || (!head.hasChecksum()
+              && store
+                  .getObject(layout.getPointer())
+                  .flatMap(TableRepairer::parseValue)
+                  .filter(
+                      current ->
+                          parseNumber(current) == head.getNumber() - 1
+                              || parseNumber(current) == head.getNumber())
+                  .flatMap(history::findHead)
+                  .isEmpty());
+    }
+    StoredState stored = states.get(CommitResult.of(snapshot).jobId());
+    CommitResult result = stored == null || stored.state() == null ? null : stored.state().result();
+    // Of two committers' metadata for one version, cleanup keeps only the winner's manifest list.
+    return result != null
+        && result.version() == snapshot.sequenceNumber()
+        && store.headObject(Location.parse(snapshot.manifestListLocation())).isPresent();
+  }
+
+  private TableHead readHead(String value) {
+    TableHead head;
+    try {
+      head =
+          history
+              .findHead(value)
+              .orElseThrow(
+                  () ->
+                      StagewriteException.of(
+                          ErrorCode.CORRUPT_DATA,
+                          "Metadata file %s does not exist",
+                          layout.getMetadataFile(value)));
+    } catch (StagewriteException e) {
+      throw e.getCode() != ErrorCode.CORRUPT_DATA
+          ? e
+          : StagewriteException.of(
+              ErrorCode.CORRUPT_DATA,
+              "%s. Restore that file from a backup. Otherwise write the name of an earlier metadata file, without .metadata.json, to %s, and run repair with --accept-pointer",
+              e.getMessage(),
+              layout.getPointer());
+    }
+    table.checkLocation(head.metadata().location());
+    return head;
+  }
+
+  /** Returns the version of each committed job that is not in the history of {@code head}. */
+  private static Map<String, Long> findExcludedJobs(
+      Map<String, StoredState> states, TableHead head) {
+    Map<String, Long> versions = new TreeMap<>();
+    states.forEach(
+        (jobId, stored) -> {
+          JobState state = stored.state();
+          if (state != null && StateReconciler.findExclusion(state, head).isPresent()) {
+            versions.put(jobId, requireNonNull(state.result()).version());
+          }
+        });
+    return versions;
+  }
+
+  private List<String> repairStates(
+      Map<String, StoredState> states, TableHead head, boolean isDryRun) {
+    Map<String, JobState> newStates = new TreeMap<>();
+    Map<String, StoredState> statesWithoutSnapshot = new TreeMap<>(states);
+    for (Snapshot snapshot : head.metadata().snapshots()) {
+      CommitResult result = CommitResult.of(snapshot);
+      StoredState stored = statesWithoutSnapshot.remove(result.jobId());
+      JobState state = stored == null ? null : stored.state();
+      if (state == null || state.result() == null) {
+        JobState previous =
+            state != null
+                ? state
+                : new StateReconciler(table, result.jobId()).rebuildOpenState(snapshot);
+        newStates.put(result.jobId(), previous.toCommitted(result, head.metadata().uuid()));
+      }
+    }
+    List<Location> corruptStates = new ArrayList<>();
+    statesWithoutSnapshot.forEach(
+        (jobId, stored) -> {
+          JobState state = stored.state();
+          if (state == null) {
+            corruptStates.add(layout.getJobState(jobId));
+          } else if (state.tableUuid() != null && !state.isExpired()) {
+            newStates.put(jobId, state.toExpired());
+          }
+        });
+    List<String> repairedJobs = new ArrayList<>();
+    newStates.forEach(
+        (jobId, state) -> {
+          if (isDryRun || tryWriteState(jobId, states.get(jobId), state)) {
+            repairedJobs.add(jobId);
+          }
+        });
+    if (!corruptStates.isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "These states are corrupt, and no retained version names their jobs: %s. Restore them from a backup, or delete them; gc then reports the jobs' objects as unknown and keeps them",
+          corruptStates);
+    }
+    return repairedJobs;
+  }
+
+  private void writeState(String jobId, StoredState previous, JobState next) {
+    if (!tryWriteState(jobId, previous, next)) {
+      throw describeRace(layout.getJobState(jobId));
+    }
+  }
+
+  private boolean tryWriteState(String jobId, @Nullable StoredState previous, JobState next) {
+    return new JobStateMachine(table, jobId)
+        .writeState(
+            previous == null ? null : new JobStateMachine.Observation(next, previous.etag()), next)
+        .isPresent();
+  }
+
+  private void publishUpdate(PointerUpdate update) {
+    if (!table.applyUpdate(update)
+        && !store
+            .getObject(layout.getPointer())
+            .flatMap(TableRepairer::parseValue)
+            .equals(Optional.of(update.pointerValue()))) {
+      throw describeRace(layout.getPointer());
+    }
+    table.createPointerRecord(update.pointerValue());
+  }
+
+  private static StagewriteException describeRace(Location location) {
+    return StagewriteException.of(
+        ErrorCode.CONFLICT, "%s changed during the repair. Run repair again", location);
+  }
+
+  private static Optional<String> parseValue(StoredObject pointer) {
+    return Optional.of(new String(pointer.content(), UTF_8))
+        .filter(value -> TableHead.parseNumber(value).isPresent());
+  }
+
+  private static long parseNumber(String value) {
+    return TableHead.parseNumber(value).orElseThrow();
+  }
+}

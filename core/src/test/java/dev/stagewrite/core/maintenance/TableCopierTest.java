@@ -1,0 +1,138 @@
+package dev.stagewrite.core.maintenance;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE_PARTITIONS;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class TableCopierTest {
+  private static final Location BACKUP = Location.parse("s3://backup/of/invoices");
+
+  private TestTable fixture = new TestTable();
+
+  @Test
+  void restoredBackupHasVersionsTagsAndJobIds() {
+    fixture.commitJob("first", APPEND, "eu:1", "us:2");
+    new VersionManager(fixture.table).createTag("audit", null, false);
+    assertThat(TableCopier.copyTable(fixture.table, openBackup()).copiedFileCount()).isEqualTo(2);
+    CommitResult second = fixture.commitJob("second", OVERWRITE_PARTITIONS, "us:3");
+    fixture.stageJob("open", APPEND, "eu:4");
+    TableCopier.CopyReport update = TableCopier.copyTable(fixture.table, openBackup());
+    assertThat(update.copiedFileCount()).isEqualTo(1);
+    assertThat(update.skippedJobs()).containsExactly("open");
+    assertThat(new GarbageCollector(openBackup()).collectTable(false).unknownLocations()).isEmpty();
+
+    restoreBackup();
+    assertThat(fixture.readVersion(1)).containsExactly("eu:1", "us:2");
+    assertThat(fixture.loadIcebergTable().refs()).containsKey("audit");
+    assertThat(new Committer(Job.load(fixture.table, "second")).commitJob()).isEqualTo(second);
+    fixture.commitJob("third", OVERWRITE_PARTITIONS, "eu:5");
+    assertThat(fixture.readRows()).containsExactly("eu:5", "us:3");
+  }
+
+  @Test
+  void copyIsCompleteWheneverSourceIsOverwrittenAndCleaned() {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a", "b", "c");
+      Table source =
+          fixture.openHandle(
+              TestTable.runAtStep(
+                  step,
+                  wasReached,
+                  () -> {
+                    fixture.commitJob("second", OVERWRITE, "d");
+                    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+                    new GarbageCollector(fixture.table).collectTable(false);
+                  }));
+      long version = TableCopier.copyTable(source, openBackup()).version();
+      restoreBackup();
+      new GarbageCollector(fixture.table).collectTable(false);
+      assertThat(fixture.readRows())
+          .isEqualTo(version == 1 ? List.of("a", "b", "c") : List.of("d"));
+    }
+  }
+
+  @Test
+  void movedTableIsRefusedUntilItIsCopied() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.stageJob("open", APPEND, "b");
+    for (String path : fixture.listPaths("")) {
+      fixture.table.writeFile(
+          BACKUP.resolve(path), fixture.store.readObject(TestTable.LOCATION.resolve(path)));
+    }
+    Table moved = openBackup();
+    for (Runnable command :
+        List.<Runnable>of(
+            moved::loadHead,
+            () -> new Committer(Job.load(moved, "open")).commitJob(),
+            () -> new JobStateMachine(moved, "open").abortJob("test"),
+            () -> new JobInspector(moved).listJobs(),
+            () -> new GarbageCollector(moved).collectTable(false),
+            () -> new GarbageCollector(moved).collectJob("first", false),
+            () -> new VersionManager(moved).expireVersions(Duration.ZERO, 1, false),
+            () -> new TableRepairer(moved).restorePointer(false))) {
+      assertThatThrownBy(command::run)
+          .isInstanceOf(StagewriteException.class)
+          .hasMessageContaining(TestTable.LOCATION.uri());
+    }
+    restoreBackup();
+    assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void refusesChangedTargetAndCorruptDataFile() {
+    fixture.commitJob("first", APPEND, "a");
+    Location file = TestTable.LOCATION.resolve(fixture.listPaths("data/").get(0));
+    fixture.table.writeFile(file, "x".getBytes(UTF_8));
+    assertFailure(
+        () -> TableCopier.copyTable(fixture.table, openBackup()),
+        ErrorCode.CORRUPT_DATA,
+        file.uri());
+    fixture.table.writeFile(file, "a".getBytes(UTF_8));
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture.commitJob("second", APPEND, "b");
+    assertFailure(
+        () -> TableCopier.copyTable(openBackup(), fixture.table),
+        ErrorCode.INVALID_INPUT,
+        "not an unchanged earlier copy");
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  private Table openBackup() {
+    return Table.at(fixture.table.getEnvironment(), BACKUP);
+  }
+
+  private void restoreBackup() {
+    deleteObjects(TestTable.LOCATION);
+    TableCopier.copyTable(openBackup(), fixture.table);
+    deleteObjects(BACKUP);
+  }
+
+  private void deleteObjects(Location prefix) {
+    fixture
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(location -> prefix.relativize(location).isPresent());
+  }
+}
