@@ -1,11 +1,16 @@
 package dev.stagewrite.core.storage;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the production store. */
 public final class ObjectStores {
+
+  /** If set, the comma-separated locations outside which every request is refused. */
+  public static final String ALLOWED_LOCATIONS_VARIABLE = "STAGEWRITE_ALLOWED_LOCATIONS";
 
   private ObjectStores() {}
 
@@ -13,6 +18,18 @@ public final class ObjectStores {
    * Returns a store for local and S3 locations, with retries, configured by environment variables.
    */
   public static ObjectStore fromVariables(Map<String, String> variables) {
+    List<Location> allowedLocations =
+        Stream.of(variables.getOrDefault(ALLOWED_LOCATIONS_VARIABLE, "").split(","))
+            .map(String::strip)
+            .filter(text -> !text.isEmpty())
+            .map(Location::parse)
+            .toList();
+    ObjectStore store = createUnrestrictedStore(variables);
+    return allowedLocations.isEmpty() ? store : new RestrictedObjectStore(store, allowedLocations);
+  }
+
+  /** As {@link #fromVariables}, for a node's own locations: it ignores the allowed locations. */
+  public static ObjectStore createUnrestrictedStore(Map<String, String> variables) {
     ObjectStore localStore = new LocalObjectStore();
     return new InterceptingObjectStore() {
       private volatile @Nullable ObjectStore s3Store;

@@ -1,0 +1,72 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses every request outside a list of locations. Unlike a check of a job's options, that also
+ * covers the files that an input's manifests or symbolic links name.
+ */
+final class RestrictedObjectStore extends InterceptingObjectStore {
+  private static final Pattern PARENT_SEGMENT = Pattern.compile("/\\.\\.(/|$)");
+
+  private final ObjectStore delegate;
+  private final List<Location> allowedLocations;
+
+  RestrictedObjectStore(ObjectStore delegate, List<Location> allowedLocations) {
+    this.delegate = delegate;
+    this.allowedLocations =
+        allowedLocations.stream().map(RestrictedObjectStore::resolveLinks).toList();
+  }
+
+  @Override
+  protected <T> T intercept(
+      Operation operation, Location location, Function<ObjectStore, T> request) {
+    checkAllowed(location);
+    return request.apply(delegate);
+  }
+
+  @Override
+  public List<DeleteFailure> deleteObjects(List<Location> locations) {
+    locations.forEach(this::checkAllowed);
+    return delegate.deleteObjects(locations);
+  }
+
+  private void checkAllowed(Location location) {
+    Location target = resolveLinks(location);
+    if (PARENT_SEGMENT.matcher(location.uri()).find()
+        || allowedLocations.stream()
+            .noneMatch(
+                allowed -> allowed.equals(target) || allowed.relativize(target).isPresent())) {
+      throw StagewriteException.ofInvalidInput(
+          "Location %s is outside this node's %s: %s",
+          location, ObjectStores.ALLOWED_LOCATIONS_VARIABLE, allowedLocations);
+    }
+  }
+
+  /** Resolves the symbolic links in the part of a local path that exists. */
+  private static Location resolveLinks(Location location) {
+    if (!location.isLocal()) {
+      return location;
+    }
+    Path path = location.toPath();
+    for (Path ancestor = path; ancestor != null; ancestor = ancestor.getParent()) {
+      try {
+        return Location.of(ancestor.toRealPath().resolve(ancestor.relativize(path)));
+      } catch (IOException e) {
+        if (!(e instanceof NoSuchFileException) && !Files.isRegularFile(ancestor.getParent())) {
+          throw new StagewriteException(
+              ErrorCode.FAILURE, "Cannot resolve " + location + ": " + e, e);
+        }
+      }
+    }
+    return location;
+  }
+}
