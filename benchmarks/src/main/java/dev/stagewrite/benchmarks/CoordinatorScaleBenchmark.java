@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.benchmarks.cluster.SimulatedWorker;
 import dev.stagewrite.benchmarks.protocol.SimulatedStore;
 import dev.stagewrite.benchmarks.protocol.SyntheticJob;
+import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.job.Job;
@@ -88,7 +90,13 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
                             batchCount))
                 .job());
     try (Coordinator coordinator =
-        new Coordinator(environment, Location.parse("s3://warehouse/_cluster"), "coordinator")) {
+        new Coordinator(
+            environment,
+            new CoordinatorSettings(
+                environment.store(),
+                Location.parse("s3://warehouse/_cluster"),
+                "coordinator",
+                JobLimits.NONE))) {
       coordinator.startElection();
       while (!coordinator.isActive()) {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(10));

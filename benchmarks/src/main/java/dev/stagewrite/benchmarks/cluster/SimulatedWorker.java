@@ -8,7 +8,9 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.engine.EngineVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +48,14 @@ public final class SimulatedWorker {
     if (epoch != message.epoch()) {
       epoch = message.epoch();
       sendMessage(
-          new WorkerMessage.Registration("worker", 1, List.of(), List.of()), List.of(), List.of());
+          new WorkerMessage.Registration(
+              "worker",
+              1,
+              List.of(),
+              List.of(),
+              new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS)),
+          List.of(),
+          List.of());
     } else if (message.assignments().isEmpty()) {
       sendMessage(null, List.of(), List.of());
     }
@@ -82,6 +91,6 @@ public final class SimulatedWorker {
     connection
         .join()
         .receiveMessage(
-            new WorkerMessage(epoch, registration, List.of(), computed, reports, false));
+            new WorkerMessage(epoch, registration, List.of(), computed, reports, List.of(), false));
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 public record ClusterDescription(
     int formatVersion, List<Node> nodes, Map<String, String> variables) {
   static final int FORMAT_VERSION = 1;
+  private static final String FAULT_INJECTION_OPTION = "--allow-fault-injection";
   private static final String HOST = "127.0.0.1";
   // The S3 port, the peer port and the port after it.
   private static final int PORTS_PER_STORE = 3;
@@ -36,7 +37,11 @@ public record ClusterDescription(
     List<Node> nodes = new ArrayList<>();
     for (int index = 0; index < size.storeCount(); index++) {
       List<String> arguments =
-          new ArrayList<>(List.of("--directory", root.resolve("store-" + index).toString()));
+          new ArrayList<>(
+              List.of(
+                  "--directory",
+                  root.resolve("store-" + index).toString(),
+                  FAULT_INJECTION_OPTION));
       if (size.storeCount() > 1) {
         arguments.addAll(List.of("--peers", peers, "--node-index", String.valueOf(index)));
       }
@@ -81,6 +86,19 @@ public record ClusterDescription(
                 UUID.randomUUID().toString(),
                 "STAGEWRITE_READ_TOKEN",
                 UUID.randomUUID().toString())));
+  }
+
+  /** Returns the command line of a node. A description from release 0.1.0 lacks one option. */
+  static List<String> listArguments(Node node) {
+    return node.role().equals("store") && !node.arguments().contains(FAULT_INJECTION_OPTION)
+        ? Stream.concat(node.arguments().stream(), Stream.of(FAULT_INJECTION_OPTION)).toList()
+        : node.arguments();
+  }
+
+  /** Omits the values of the variables, which include credentials. */
+  @Override
+  public String toString() {
+    return "ClusterDescription[nodes=" + nodes + ", variables=" + variables.keySet() + "]";
   }
 
   private static Node createNode(

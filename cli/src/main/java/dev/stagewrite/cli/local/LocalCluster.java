@@ -164,7 +164,8 @@ public final class LocalCluster implements AutoCloseable {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
     jvmOptions.add("-Xmx" + chooseHeapMegabytes(node) + "m");
     jvmOptions.addAll(JvmOptions.BY_ROLE.getOrDefault(node.role(), List.of()));
-    ProcessBuilder builder = JavaProcesses.prepareCommand(jvmOptions, node.arguments(), variables);
+    ProcessBuilder builder =
+        JavaProcesses.prepareCommand(jvmOptions, ClusterDescription.listArguments(node), variables);
     return node.withPid(
         builder
             .redirectErrorStream(true)

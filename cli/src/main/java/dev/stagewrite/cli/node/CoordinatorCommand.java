@@ -1,11 +1,15 @@
 package dev.stagewrite.cli.node;
 
+import dev.stagewrite.cli.common.LimitOptions;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
 import dev.stagewrite.cluster.http.CatalogWarmUp;
+import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.NativeLibraries;
 import java.util.concurrent.Callable;
@@ -43,18 +47,34 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The tables that the REST catalog serves (default s3://warehouse).")
   private String warehouse = "s3://warehouse";
 
+  @Mixin private LimitOptions defaultLimits;
+
   @Override
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
     NativeLibraries.startLoading();
     Environment environment = Environment.fromVariables(System.getenv());
     Coordinator coordinator =
-        new Coordinator(environment, Location.parse(state), listen.getNodeName(port));
+        new Coordinator(
+            environment,
+            new CoordinatorSettings(
+                ObjectStores.createUnrestrictedStore(System.getenv()),
+                Location.parse(state),
+                listen.getNodeName(port),
+                defaultLimits.toLimits()));
     TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
-    CoordinatorServer server = new CoordinatorServer(coordinator, catalog, settings);
+    CoordinatorServer server =
+        new CoordinatorServer(
+            coordinator, catalog, settings, ClusterAccess.findTrustedCertificates(System.getenv()));
     LoggerFactory.getLogger(CoordinatorCommand.class)
         .info("Listening on {}:{}", settings.host(), server.getPort());
+    if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) == null) {
+      LoggerFactory.getLogger(CoordinatorCommand.class)
+          .info(
+              "{} is not set, so jobs can access every location that the nodes can",
+              ObjectStores.ALLOWED_LOCATIONS_VARIABLE);
+    }
     coordinator.startElection();
     ListenOptions.runUntilTerminated(
         () -> {

@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.storage.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +37,10 @@ class ProgressBarTest {
                 0,
                 0,
                 null,
-                null));
+                null,
+                List.of(),
+                List.of(),
+                false));
       }
     }
     return output.toString(UTF_8);

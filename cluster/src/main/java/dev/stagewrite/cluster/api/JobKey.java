@@ -10,4 +10,9 @@ public record JobKey(Location table, String jobId) {
     Objects.requireNonNull(table, "table is missing");
     Objects.requireNonNull(jobId, "jobId is missing");
   }
+
+  /** Returns the prefix of log lines about the job. */
+  public String formatLogFields() {
+    return "table=" + table + " job=" + jobId;
+  }
 }

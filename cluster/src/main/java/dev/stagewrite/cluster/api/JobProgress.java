@@ -1,9 +1,17 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param commitLatencyMillis from the last batch's report to the end of the commit
  * @param result present if {@code phase} is COMMITTED or ROLLED_BACK
  * @param failure present if {@code phase} is FAILED or NOT_RUNNING
+ * @param stages the query stages; {@code batchCount} covers those whose batches are decided
+ * @param warnings what the user should know about the inputs or the cluster
+ * @param isAlreadyCommitted whether the job had been published before its latest submission
  */
 public record JobProgress(
     JobKey key,
@@ -30,7 +41,10 @@ public record JobProgress(
     int zombieWriteCount,
     double commitLatencyMillis,
     @Nullable CommitResult result,
-    @Nullable Failure failure) {
+    @Nullable Failure failure,
+    List<StageProgress> stages,
+    List<String> warnings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isAlreadyCommitted) {
   /** The phases of a job on a coordinator. */
   public enum Phase {
     /** The plan is being written or loaded. A successor may not know the job yet. */
@@ -48,27 +62,29 @@ public record JobProgress(
     NOT_RUNNING
   }
 
-  /** Accepts JSON without {@code replayCountsByCause}. */
+  /** Accepts JSON of release 0.1.0. */
   public JobProgress {
     replayCountsByCause = Objects.requireNonNullElse(replayCountsByCause, Map.of());
+    stages = Objects.requireNonNullElse(stages, List.of());
+    warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
   /** Returns the progress of a job of which no batch is known. */
   public static JobProgress ofEmpty(JobKey key, Phase phase, @Nullable Failure failure) {
-    return ofStaged(key, phase, 0, StagedTotals.ZERO, Map.of()).withPhase(phase, failure);
+    return ofStaged(key, phase, List.of(), StagedTotals.ZERO, Map.of()).withPhase(phase, failure);
   }
 
   /** Returns the progress of a job that has no outcome. */
   public static JobProgress ofStaged(
       JobKey key,
       Phase phase,
-      int batchCount,
+      List<StageProgress> stages,
       StagedTotals totals,
       Map<ReplayCause, Integer> replayCountsByCause) {
     return new JobProgress(
         key,
         phase,
-        batchCount,
+        stages.stream().mapToInt(stage -> Objects.requireNonNullElse(stage.batchCount(), 0)).sum(),
         totals.batchCount(),
         totals.rowCount(),
         totals.fileCount(),
@@ -78,48 +94,89 @@ public record JobProgress(
         0,
         0,
         null,
-        null);
+        null,
+        stages,
+        List.of(),
+        false);
   }
 
   /** Returns a copy in another phase. */
   public JobProgress withPhase(Phase nextPhase, @Nullable Failure cause) {
-    return withOutcome(nextPhase, zombieWriteCount, commitLatencyMillis, result, cause);
+    return copyWith(
+        copy -> {
+          copy.phase = nextPhase;
+          copy.failure = cause;
+        });
   }
 
   /** Returns a copy in the phase COMMITTED, with the counts of {@code commit}. */
   public JobProgress withResult(CommitResult commit, double latencyMillis) {
-    StagedTotals totals =
-        new StagedTotals(
-            commit.batchCount(), commit.rowCount(), commit.fileCount(), commit.sizeBytes());
-    return ofStaged(key, phase, commit.batchCount(), totals, replayCountsByCause)
-        .withOutcome(Phase.COMMITTED, zombieWriteCount, latencyMillis, commit, null);
+    return copyWith(
+        copy -> {
+          copy.phase = Phase.COMMITTED;
+          copy.failure = null;
+          copy.result = commit;
+          copy.commitLatencyMillis = latencyMillis;
+        });
+  }
+
+  /** Returns a copy with the outcome of a state that is COMMITTED or ABORTED. */
+  public JobProgress withOutcome(JobState endedState) {
+    try {
+      return withResult(Committer.getOutcome(key.jobId(), endedState), 0);
+    } catch (StagewriteException e) {
+      return withPhase(Phase.FAILED, Failure.of(e));
+    }
   }
 
   /** Returns a copy with another {@code zombieWriteCount}. */
   public JobProgress withZombieWriteCount(int count) {
-    return withOutcome(phase, count, commitLatencyMillis, result, failure);
+    return copyWith(copy -> copy.zombieWriteCount = count);
   }
 
-  private JobProgress withOutcome(
-      Phase nextPhase,
-      int zombieCount,
-      double latencyMillis,
-      @Nullable CommitResult commit,
-      @Nullable Failure cause) {
+  /** Returns a copy with further {@code warnings}. */
+  public JobProgress withWarnings(List<String> addedWarnings) {
+    return copyWith(
+        copy -> copy.warnings = Stream.concat(warnings.stream(), addedWarnings.stream()).toList());
+  }
+
+  /** Returns a copy in which {@code isAlreadyCommitted} holds if the job has a result. */
+  public JobProgress withEarlierOutcome() {
+    return copyWith(copy -> copy.isAlreadyCommitted = result != null);
+  }
+
+  private JobProgress copyWith(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy();
+    change.accept(copy);
+    CommitResult commit = copy.result;
     return new JobProgress(
         key,
-        nextPhase,
-        batchCount,
-        stagedBatchCount,
-        rowCount,
-        fileCount,
-        sizeBytes,
+        copy.phase,
+        commit == null ? batchCount : commit.batchCount(),
+        commit == null ? stagedBatchCount : commit.batchCount(),
+        commit == null ? rowCount : commit.rowCount(),
+        commit == null ? fileCount : commit.fileCount(),
+        commit == null ? sizeBytes : commit.sizeBytes(),
         replayCount,
         replayCountsByCause,
-        zombieCount,
-        latencyMillis,
+        copy.zombieWriteCount,
+        copy.commitLatencyMillis,
         commit,
-        cause);
+        copy.failure,
+        stages,
+        copy.warnings,
+        copy.isAlreadyCommitted);
+  }
+
+  /** The components that a copy can change. */
+  private final class MutableCopy {
+    private Phase phase = phase();
+    private int zombieWriteCount = zombieWriteCount();
+    private double commitLatencyMillis = commitLatencyMillis();
+    private @Nullable CommitResult result = result();
+    private @Nullable Failure failure = failure();
+    private List<String> warnings = warnings();
+    private boolean isAlreadyCommitted = isAlreadyCommitted();
   }
 
   /** Returns whether the coordinator has stopped working on the job. */

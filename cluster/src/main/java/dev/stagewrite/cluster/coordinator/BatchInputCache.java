@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.scheduling.BatchInputs;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.Stage;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,35 +17,43 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a large plan ahead of the scheduler, so that assignments can carry their inputs.
- * Consecutive batches go to different workers, each of which would otherwise download every chunk
- * of the plan. Thread-safe.
+ * Reads one stage of a large plan ahead of the scheduler, so that assignments can carry their
+ * inputs. Consecutive batches go to different workers, each of which would otherwise download every
+ * chunk of the plan. Thread-safe.
  */
 final class BatchInputCache implements BatchInputs {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchInputCache.class);
   private static final int PREFETCHED_CHUNK_COUNT = 4;
   private static final int RETAINED_CHUNK_COUNT = 8;
   private final Job job;
+  private final Stage stage;
   private final int chunkSize;
   private final int chunkCount;
 
-  /** The JSON text of each input, by chunk index. A chunk that could not be read is empty. */
+  /** The JSON text of the stage's inputs, in chunks. A chunk that could not be read is empty. */
   private final NavigableMap<Integer, CompletableFuture<List<String>>> chunks = new TreeMap<>();
 
-  private BatchInputCache(Job job) {
+  private BatchInputCache(Job job, Stage stage) {
     this.job = job;
+    this.stage = stage;
     this.chunkSize = job.getPlan().chunkSize();
-    this.chunkCount = job.getPlan().chunkHashes().size();
+    this.chunkCount = (stage.inputCount() + chunkSize - 1) / chunkSize;
   }
 
-  /** Returns the inputs of a job. The workers read a plan of one chunk themselves. */
-  static BatchInputs of(Job job) {
-    return job.getPlan().chunkHashes().size() > 1 ? new BatchInputCache(job) : BatchInputs.NONE;
+  /** Returns the inputs of a stage. The workers read a plan of one chunk themselves. */
+  static BatchInputs of(Job job, int stageIndex) {
+    return job.getPlan().chunkHashes().size() > 1
+        ? new BatchInputCache(job, job.getPlan().stages().get(stageIndex))
+        : BatchInputs.NONE;
   }
 
   @Override
   public synchronized boolean prepareInput(int batchIndex) {
-    int chunkIndex = batchIndex / chunkSize;
+    int offset = batchIndex - stage.firstBatchIndex();
+    if (offset >= stage.inputCount()) {
+      return true;
+    }
+    int chunkIndex = offset / chunkSize;
     for (int next = chunkIndex;
         next < Math.min(chunkCount, chunkIndex + PREFETCHED_CHUNK_COUNT);
         next++) {
@@ -61,21 +70,24 @@ final class BatchInputCache implements BatchInputs {
 
   @Override
   public synchronized @Nullable String findInput(int batchIndex) {
-    CompletableFuture<List<String>> chunk = chunks.get(batchIndex / chunkSize);
+    int offset = batchIndex - stage.firstBatchIndex();
+    CompletableFuture<List<String>> chunk = chunks.get(offset / chunkSize);
     List<String> inputs = chunk == null ? List.of() : chunk.getNow(List.of());
-    return inputs.isEmpty() ? null : inputs.get(batchIndex % chunkSize);
+    return offset % chunkSize < inputs.size() ? inputs.get(offset % chunkSize) : null;
   }
 
   private List<String> readChunk(int chunkIndex) {
     try {
       return IntStream.range(
-              chunkIndex * chunkSize,
-              Math.min(job.getPlan().batchCount(), (chunkIndex + 1) * chunkSize))
-          .mapToObj(index -> job.readBatchInput(index, JsonNode.class).toString())
+              chunkIndex * chunkSize, Math.min(stage.inputCount(), (chunkIndex + 1) * chunkSize))
+          .mapToObj(
+              offset ->
+                  job.readBatchInput(stage.firstBatchIndex() + offset, JsonNode.class).toString())
           .toList();
     } catch (RuntimeException | Error e) {
       LOGGER.warn(
-          "job={} chunk={} of the plan is left to the workers: {}",
+          "table={} job={} chunk={} of the plan is left to the workers: {}",
+          job.getTable().getLocation(),
           job.getId(),
           chunkIndex,
           Failure.of(e).toSingleLine());

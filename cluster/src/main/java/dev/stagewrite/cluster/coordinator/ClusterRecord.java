@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.RecordFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param holderId identifies the active coordinator's process; null after it released the lease
  * @param timeoutMillis how long a standby must see no renewal before it takes over
  * @param workerCount the workers that the holder reaches; null if unknown
- * @param jobs the jobs that are running, or whose cleanup is due
  */
 record ClusterRecord(
     long epoch,
@@ -21,4 +21,15 @@ record ClusterRecord(
     String holderName,
     long timeoutMillis,
     @Nullable Integer workerCount,
-    List<JobEntry> jobs) {}
+    JobRegistry registry) {
+  static final RecordFormat<ClusterRecord> FORMAT =
+      RecordFormat.of("lease", ClusterRecord.class, 2).withUpgrade(ClusterRecord::upgradeVersion1);
+
+  private static void upgradeVersion1(ObjectNode record) {
+    record.required("jobs").forEach(entry -> JobEntry.upgradeVersion1((ObjectNode) entry));
+    record
+        .putObject("registry")
+        .<ObjectNode>set("jobs", record.remove("jobs"))
+        .putArray("uncleanedJobs");
+  }
+}

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one coordinator knows. A standby has no jobs and no workers.
  *
- * @param role active or standby
+ * @param role starting, active, standby or disconnected
  * @param activeName the last known holder of the lease; null until the store has answered
  * @param throughput one sample for each of the latest seconds, oldest first
  */

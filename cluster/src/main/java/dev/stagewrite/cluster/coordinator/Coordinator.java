@@ -1,33 +1,38 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
+import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.scheduling.EventCounters;
-import dev.stagewrite.core.Parallelism;
-import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryExplanation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One coordinator of a cluster: active while it holds the lease, and otherwise a standby. Workers
@@ -35,39 +40,64 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator
     implements JobService, MessageEndpoint<WorkerMessage, CoordinatorMessage>, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration WORKER_SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final int THROUGHPUT_SAMPLE_COUNT = 900;
   private final Environment environment;
   private final String name;
+  private final TaskRunner tasks;
+  private final JobBackend backend;
+  private final JobLimits defaultLimits;
   private final LeaderLease lease;
   private final EventCounters counters = new EventCounters();
-  private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(2, Parallelism.createThreadFactory("stagewrite-lease"));
-  private final Set<WorkerConnection> connections = new HashSet<>();
+
+  private final Set<WorkerConnection> connections = new LinkedHashSet<>();
   private final Deque<ClusterStatus.ThroughputSample> throughput = new ArrayDeque<>();
   private volatile @Nullable JobManager manager;
   private volatile long epoch = CoordinatorMessage.STANDBY_EPOCH;
+  private volatile boolean isClosed;
 
-  /**
-   * Creates a standby.
-   *
-   * @param statePrefix where all coordinators of the cluster keep their lease and job registry
-   * @param name the coordinator's address, which no other running coordinator has
-   */
-  public Coordinator(Environment environment, Location statePrefix, String name) {
+  /** What a coordinator can do for clients. */
+  public enum Role {
+    /** It has not yet read the lease. */
+    STARTING,
+    ACTIVE,
+    STANDBY,
+    /**
+     * The store has not answered within the lease's timeout. Its jobs continue, but not its API.
+     */
+    DISCONNECTED;
+
+    /** Returns the name in status documents. */
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Creates a standby. */
+  public Coordinator(Environment environment, CoordinatorSettings settings) {
+    this(environment, SystemTaskRunner.INSTANCE, new QueryBackend(environment), settings);
+  }
+
+  Coordinator(
+      Environment environment, TaskRunner tasks, JobBackend backend, CoordinatorSettings settings) {
+    this.tasks = tasks;
+    this.backend = backend;
+    this.defaultLimits = settings.defaultLimits();
     this.environment = environment;
-    this.name = name;
-    this.lease = new LeaderLease(environment, statePrefix, name, new TermListener());
+    this.name = settings.name();
+    this.lease =
+        new LeaderLease(settings, environment.generateUuid(), tasks::getNanos, new TermListener());
   }
 
   /** Starts competing for the lease. */
   public void startElection() {
-    ThreadPools.scheduleRepeatedly(timer, LeaderLease.POLL_INTERVAL, lease::pollLease);
-    ThreadPools.scheduleRepeatedly(
-        timer,
+    tasks.scheduleRepeatedly(LeaderLease.POLL_INTERVAL, () -> isClosed, lease::pollLease);
+    tasks.scheduleRepeatedly(
         HEARTBEAT_INTERVAL,
+        () -> isClosed,
         () -> {
           sendHeartbeats();
           sampleThroughput();
@@ -76,7 +106,10 @@ public final class Coordinator
 
   @Override
   public JobProgress submitJob(JobSubmission submission) {
-    return callManager(current -> current.submitJob(submission));
+    return callManager(
+        current ->
+            current.submitJob(
+                submission.withLimits(submission.limits().withDefaults(defaultLimits))));
   }
 
   @Override
@@ -102,9 +135,22 @@ public final class Coordinator
     return counters;
   }
 
-  /** Returns whether this coordinator believes that it holds the lease. */
+  /** Returns whether this coordinator holds the lease, and has recently renewed it. */
   public boolean isActive() {
-    return manager != null;
+    return getRole() == Role.ACTIVE;
+  }
+
+  /** Returns the current role. */
+  public Role getRole() {
+    if (!lease.isStoreReachable()) {
+      return getActiveName() == null ? Role.STARTING : Role.DISCONNECTED;
+    }
+    return manager == null ? Role.STANDBY : Role.ACTIVE;
+  }
+
+  /** Reports that clients keep reaching this standby, and that it cannot forward their requests. */
+  public void requestTakeover() {
+    lease.requestTakeover();
   }
 
   /** Returns the last known holder of the lease; null until the store has answered. */
@@ -121,7 +167,7 @@ public final class Coordinator
     }
     return new ClusterStatus(
         name,
-        current == null ? "standby" : "active",
+        getRole().getLabel(),
         epoch,
         getActiveName(),
         current == null ? List.of() : current.getJobStatuses(),
@@ -132,18 +178,20 @@ public final class Coordinator
   /** Stops, and hands the lease to a standby if the store answers in time. */
   @Override
   public void close() {
-    timer.shutdown();
+    isClosed = true;
     CompletableFuture.runAsync(lease::releaseLease, environment.parallelism().executor())
         .exceptionally(failure -> null)
         .completeOnTimeout(null, RELEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     switchTerm(CoordinatorMessage.STANDBY_EPOCH, null);
+    backend.close();
   }
 
   private <T> T callManager(Function<JobManager, T> call) {
     JobManager current = manager;
-    if (current == null) {
-      throw new NotActiveException(name);
+    Role role = getRole();
+    if (current == null || role != Role.ACTIVE) {
+      throw new NotActiveException(name, role);
     }
     return call.apply(current);
   }
@@ -178,7 +226,7 @@ public final class Coordinator
   }
 
   private synchronized int countResponsiveWorkers(Predicate<WorkerConnection> filter) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = tasks.getNanos();
     return (int)
         connections.stream()
             .filter(connection -> nowNanos - connection.silenceDeadlineNanos < 0)
@@ -203,19 +251,31 @@ public final class Coordinator
     public void observeJobs(List<JobEntry> jobs) {
       if (!isWarmedUp && !jobs.isEmpty()) {
         isWarmedUp = true;
-        environment
-            .parallelism()
-            .executor()
-            .execute(() -> ManagedJob.warmUpRecovery(environment, jobs.get(0).key()));
+        tasks.scheduleOnce(Duration.ZERO, () -> warmUpRecovery(jobs.get(0).key()));
+      }
+    }
+
+    /** Loads the classes that continuing a job needs, ahead of a takeover. It writes nothing. */
+    private void warmUpRecovery(JobKey key) {
+      try {
+        Job job = Job.load(Table.at(environment, key.table()), key.jobId());
+        backend.loadGraph(job);
+        Committer committer = new Committer(job);
+        committer.prepareCommit();
+        job.findFragment(0, null).ifPresent(committer::registerFragment);
+      } catch (StagewriteException e) {
+        LOGGER.debug(
+            "{} was not loaded for the warm-up: {}", key.formatLogFields(), e.getMessage());
       }
     }
 
     @Override
-    public void startTerm(long termEpoch, List<JobEntry> jobs) {
+    public void startTerm(long termEpoch, JobRegistry registry) {
       counters.incrementCount(EventCounters.Event.TAKEOVERS);
       JobManager started =
-          new JobManager(environment, termEpoch, counters, () -> lease.renewLease());
-      started.recoverJobs(jobs);
+          new JobManager(
+              environment, tasks, backend, termEpoch, counters, () -> lease.renewLease());
+      started.recoverJobs(registry);
       switchTerm(termEpoch, started);
     }
 
@@ -225,8 +285,12 @@ public final class Coordinator
     }
 
     @Override
-    public List<JobEntry> getJobEntries() {
-      return callManager(JobManager::getJobEntries);
+    public JobRegistry getRegistry() {
+      JobManager current = manager;
+      if (current == null) {
+        throw new NotActiveException(name, Role.STANDBY);
+      }
+      return current.getRegistry();
     }
   }
 
@@ -234,7 +298,7 @@ public final class Coordinator
   private final class WorkerConnection implements Receiver<WorkerMessage> {
     private final Consumer<CoordinatorMessage> sender;
     private volatile @Nullable Receiver<WorkerMessage> termReceiver;
-    private volatile long silenceDeadlineNanos = System.nanoTime();
+    private volatile long silenceDeadlineNanos = tasks.getNanos();
     private volatile boolean isOrphaned;
 
     WorkerConnection(Consumer<CoordinatorMessage> sender) {
@@ -249,7 +313,7 @@ public final class Coordinator
 
     @Override
     public void receiveMessage(WorkerMessage message) {
-      silenceDeadlineNanos = System.nanoTime() + WORKER_SILENCE_TIMEOUT.toNanos();
+      silenceDeadlineNanos = tasks.getNanos() + WORKER_SILENCE_TIMEOUT.toNanos();
       isOrphaned = message.epoch() == CoordinatorMessage.STANDBY_EPOCH;
       Receiver<WorkerMessage> receiver = termReceiver;
       if (receiver != null) {

@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
@@ -19,12 +20,21 @@ import java.time.Duration;
 public final class InProcessCluster implements JobService, AutoCloseable {
   private static final long EPOCH = 1;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
+  private final JobBackend backend;
   private final JobManager manager;
   private final Worker worker;
 
   /** Starts a coordinator and one worker. */
   public InProcessCluster(Environment environment, WorkerSettings settings) {
-    manager = new JobManager(environment, EPOCH, new EventCounters(), () -> true);
+    backend = new QueryBackend(environment);
+    manager =
+        new JobManager(
+            environment,
+            SystemTaskRunner.INSTANCE,
+            backend,
+            EPOCH,
+            new EventCounters(),
+            () -> true);
     worker = new Worker(environment, settings);
     worker.connectInProcess(manager.getScheduler(), EPOCH);
   }
@@ -50,6 +60,7 @@ public final class InProcessCluster implements JobService, AutoCloseable {
     worker.drainAttempts(DRAIN_TIMEOUT);
     worker.close();
     manager.stopManager();
+    backend.close();
     manager.cleanEndedJobs();
   }
 }

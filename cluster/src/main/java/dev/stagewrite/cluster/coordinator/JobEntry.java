@@ -1,34 +1,116 @@
 package dev.stagewrite.cluster.coordinator;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * What a successor needs to continue a job, beside the job's own plan and records.
  *
  * @param optionsHash the digest of the query options, with which a client attaches
- * @param dispatchLimit the bound of the indexes that had been assigned when the entry was written
+ * @param dispatchedCounts the leading batches of each stage that had been assigned, by stage index
+ * @param exchangeSizeBytes the exchange data that had been staged
+ * @param unfinishedRecoveryCount the consecutive coordinators that stopped while loading the job
  */
 record JobEntry(
     JobKey key,
     String optionsHash,
     boolean shouldCommit,
     InjectedFaults faults,
-    int dispatchLimit) {
-  static JobEntry of(JobSubmission submission) {
+    int priority,
+    JobLimits limits,
+    long submittedAtMillis,
+    Map<Integer, Integer> dispatchedCounts,
+    long exchangeSizeBytes,
+    int unfinishedRecoveryCount) {
+  static JobEntry of(JobSubmission submission, long nowMillis) {
     return new JobEntry(
         submission.toKey(),
         Digests.computeSha256(Json.encodeValue(new TreeMap<>(submission.query().toOptions()))),
         submission.shouldCommit(),
         submission.faults(),
+        submission.priority(),
+        submission.limits(),
+        nowMillis,
+        Map.of(),
+        0,
         0);
   }
 
-  JobEntry withDispatchLimit(int limit) {
-    return new JobEntry(key, optionsHash, shouldCommit, faults, limit);
+  static void upgradeVersion1(ObjectNode entry) {
+    entry
+        .put("priority", 0)
+        .put("submittedAtMillis", 0)
+        .put("exchangeSizeBytes", 0)
+        .put("unfinishedRecoveryCount", 0)
+        .putObject("limits");
+    entry.putObject("dispatchedCounts").set("0", entry.remove("dispatchLimit"));
+  }
+
+  JobEntry withProgress(Map<Integer, Integer> counts, long sizeBytes) {
+    return new JobEntry(
+        key,
+        optionsHash,
+        shouldCommit,
+        faults,
+        priority,
+        limits,
+        submittedAtMillis,
+        counts,
+        sizeBytes,
+        unfinishedRecoveryCount);
+  }
+
+  JobEntry withUnfinishedRecoveryCount(int count) {
+    return new JobEntry(
+        key,
+        optionsHash,
+        shouldCommit,
+        faults,
+        priority,
+        limits,
+        submittedAtMillis,
+        dispatchedCounts,
+        exchangeSizeBytes,
+        count);
+  }
+
+  /** Returns the reason for aborting a job that has passed one of its limits. */
+  Optional<String> findExceededLimit(long nowMillis, long outputSizeBytes) {
+    Long timeoutMillis = limits.timeoutMillis();
+    Long maximumSizeBytes = limits.maximumOutputSizeBytes();
+    if (timeoutMillis != null && nowMillis - submittedAtMillis > timeoutMillis) {
+      return Optional.of(
+          "it ran longer than its --timeout of "
+              + BigDecimal.valueOf(timeoutMillis, 3).stripTrailingZeros().toPlainString()
+              + " s");
+    }
+    if (maximumSizeBytes != null && outputSizeBytes > maximumSizeBytes) {
+      return Optional.of(
+          "it wrote "
+              + ByteSizes.formatSize(outputSizeBytes)
+              + ", including exchange data, which is more than its --max-output-size of "
+              + ByteSizes.formatSize(maximumSizeBytes));
+    }
+    return Optional.empty();
+  }
+
+  /** Refuses a submission that differs from this one. */
+  void checkSameSubmission(JobEntry other) {
+    if (!other.optionsHash.equals(optionsHash) || other.shouldCommit != shouldCommit) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' is already running with other options. Use the same options to attach to it, or another job id",
+          key.jobId());
+    }
   }
 }

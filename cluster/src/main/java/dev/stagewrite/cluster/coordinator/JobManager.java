@@ -5,13 +5,12 @@ import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
@@ -19,29 +18,26 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.PlanningEngineCache;
 import dev.stagewrite.query.plan.QueryExplanation;
-import dev.stagewrite.query.plan.QueryPlanner;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
-  private static final int CLEANER_THREAD_COUNT = 4;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
-  private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ADOPTION_CHECK_INTERVAL = Duration.ofMillis(500);
 
-  /** Lets the losing attempts of an ended job finish, so that one cleanup finds their files. */
-  private static final Duration CLEANUP_DELAY = Duration.ofSeconds(2);
+  /** Bounds the lease's size. After a takeover, any older backlog is left to {@code gc}. */
+  private static final int REGISTERED_CLEANUP_LIMIT = 256;
 
   private static final int RUNNING_JOB_LIMIT = 256;
   private static final int RETAINED_JOB_COUNT = 100;
@@ -51,92 +47,121 @@ final class JobManager implements JobService {
 
   private static final int ENCODER_THREAD_COUNT = 3;
   private static final int PLANNER_THREAD_COUNT = 32;
+  private static final int LOADER_THREAD_COUNT = 8;
   private final TermContext context;
-  private final BooleanSupplier saveRegistry;
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Parallelism.createThreadFactory("stagewrite-scheduler"));
-  private final Executor cleaners =
-      ThreadPools.createBoundedExecutor("stagewrite-cleaner", CLEANER_THREAD_COUNT);
-  private final Executor planners =
-      ThreadPools.createBoundedExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
+  private final Executor planners;
+  private volatile boolean isStopped;
 
   /** In the order of submission. */
   private final Map<JobKey, ManagedJob> jobs = Collections.synchronizedMap(new LinkedHashMap<>());
 
   /**
-   * Starts a term. {@code saveRegistry} stores {@link #getJobEntries()} and returns whether it
-   * could.
+   * Starts a term. {@code saveRegistry} stores {@link #getRegistry()} and returns whether it could.
    */
   JobManager(
-      Environment environment, long epoch, EventCounters counters, BooleanSupplier saveRegistry) {
-    this.saveRegistry = saveRegistry;
+      Environment environment,
+      TaskRunner tasks,
+      JobBackend backend,
+      long epoch,
+      EventCounters counters,
+      BooleanSupplier saveRegistry) {
     Scheduler scheduler =
         new Scheduler(
             epoch,
-            System::nanoTime,
+            tasks::getNanos,
             counters,
-            key -> Optional.ofNullable(jobs.get(key)).ifPresent(ManagedJob::countZombieWrite));
+            key ->
+                tasks.scheduleOnce(
+                    Duration.ZERO,
+                    () ->
+                        Optional.ofNullable(jobs.get(key))
+                            .ifPresent(ManagedJob::countZombieWrite)));
+    this.planners = tasks.createExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
     this.context =
         new TermContext(
             environment,
+            tasks,
+            backend,
             scheduler,
             counters,
-            ThreadPools.createBoundedExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
-            ThreadPools.createBoundedExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
-            new PlanningEngineCache());
-    ThreadPools.scheduleRepeatedly(timer, Scheduler.TICK_INTERVAL, scheduler::runTick);
-    ThreadPools.scheduleRepeatedly(
-        timer, STATE_CHECK_INTERVAL, () -> listJobs().forEach(ManagedJob::checkState));
+            tasks.createExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
+            tasks.createExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
+            new JobCleaner(environment, tasks, counters, () -> isStopped),
+            saveRegistry);
+    tasks.scheduleRepeatedly(Scheduler.TICK_INTERVAL, () -> isStopped, scheduler::runTick);
+    tasks.scheduleRepeatedly(
+        ADOPTION_CHECK_INTERVAL,
+        () -> isStopped,
+        () -> scheduler.cancelUnadoptedAttempts(listLoadingJobs()));
   }
 
   Scheduler getScheduler() {
     return context.scheduler();
   }
 
-  /** Continues the jobs of a predecessor in the background. */
-  void recoverJobs(List<JobEntry> entries) {
-    for (JobEntry entry : entries) {
-      ManagedJob job = new ManagedJob(context, entry, this::scheduleCleanup);
-      job.markRegistered();
+  /**
+   * Continues the work of a predecessor in the background. Jobs that were loading when it stopped
+   * load one at a time, so that a further stop counts against only one of them.
+   */
+  void recoverJobs(JobRegistry registry) {
+    Executor loaders = context.tasks().createExecutor("stagewrite-loader", LOADER_THREAD_COUNT);
+    Executor suspectLoader = context.tasks().createExecutor("stagewrite-suspect-loader", 1);
+    for (JobEntry entry :
+        registry.jobs().stream()
+            .sorted(Comparator.comparingInt(JobEntry::unfinishedRecoveryCount))
+            .toList()) {
+      ManagedJob job = new ManagedJob(context, entry, LifecycleState.LOADING);
       jobs.put(entry.key(), job);
-      planners.execute(job::recoverJob);
+      (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::recoverJob);
     }
+    registry.uncleanedJobs().forEach(context.cleaner()::scheduleCleanup);
   }
 
   @Override
   public JobProgress submitJob(JobSubmission submission) {
-    JobEntry entry = JobEntry.of(submission);
-    int slotCount = countSlots();
-    ManagedJob job;
-    synchronized (jobs) {
-      ManagedJob existing = jobs.get(entry.key());
-      if (existing != null && !existing.hasEnded()) {
-        existing.checkSameSubmission(entry);
-        job = existing;
-      } else {
-        if (jobs.values().stream().filter(other -> !other.hasEnded()).count()
-            >= RUNNING_JOB_LIMIT) {
-          throw StagewriteException.of(
-              ErrorCode.FAILURE,
-              "Job '%s' was refused: the cluster already runs its limit of %d jobs",
-              entry.key().jobId(),
-              RUNNING_JOB_LIMIT);
-        }
-        ManagedJob created = new ManagedJob(context, entry, this::scheduleCleanup);
-        jobs.remove(entry.key());
-        jobs.put(entry.key(), created);
-        evictEndedJobs();
-        planners.execute(() -> created.openJob(submission.query(), slotCount, saveRegistry));
-        job = created;
-      }
-    }
+    ManagedJob job = findOrStartJob(submission);
     JobProgress progress = job.awaitProgress(POLL_TIMEOUT);
-    if (progress.hasEnded() && !job.isOpened()) {
+    if (progress.hasEnded() && job.getState() == LifecycleState.REFUSED) {
       // A refused submission must not hide an earlier job with the same id.
-      jobs.remove(entry.key(), job);
+      jobs.remove(submission.toKey(), job);
     }
     return detectRollback(progress);
+  }
+
+  private ManagedJob findOrStartJob(JobSubmission submission) {
+    JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
+    int slotCount = countSlots();
+    synchronized (jobs) {
+      ManagedJob existing = jobs.get(entry.key());
+      if (existing != null && existing.getState().isActive()) {
+        existing.getEntry().checkSameSubmission(entry);
+        // A restart that finds its job being planned is a resent request.
+        if (!submission.shouldRestart() || existing.getState() == LifecycleState.OPENING) {
+          return existing;
+        }
+        existing.stopJob();
+      } else if (jobs.values().stream()
+              .map(ManagedJob::getState)
+              .filter(state -> state.isActive() && state != LifecycleState.LOADING)
+              .count()
+          >= RUNNING_JOB_LIMIT) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE,
+            "Job '%s' was refused: the cluster already runs its limit of %d jobs",
+            entry.key().jobId(),
+            RUNNING_JOB_LIMIT);
+      }
+      ManagedJob created = new ManagedJob(context, entry, LifecycleState.OPENING);
+      jobs.remove(entry.key());
+      jobs.put(entry.key(), created);
+      evictEndedJobs();
+      if (isStopped) {
+        created.stopJob();
+      } else {
+        planners.execute(() -> created.openJob(submission, slotCount));
+      }
+      return created;
+    }
   }
 
   @Override
@@ -169,7 +194,9 @@ final class JobManager implements JobService {
     // Another process can still end a job that is staged, or that stopped after it was opened.
     if (job != null
         && known != null
-        && (!known.hasEnded() || known.result() != null || !job.isOpened())) {
+        && (!known.hasEnded()
+            || known.result() != null
+            || job.getState() == LifecycleState.REFUSED)) {
       return known;
     }
     JobProgress progress =
@@ -189,18 +216,22 @@ final class JobManager implements JobService {
     return new JobStateMachine(table, key.jobId())
         .findState()
         .flatMap(existing -> new JobInspector(table).findOutcome(key.jobId()))
-        .map(state -> ManagedJob.applyOutcome(progress, state))
+        .map(progress::withOutcome)
         .orElse(progress);
   }
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
-    return new QueryPlanner(context.environment(), countSlots(), context.planningEngines())
-        .explainQuery(request);
+    return context.backend().explainQuery(request, countSlots());
   }
 
-  List<JobEntry> getJobEntries() {
-    return listJobs().stream().flatMap(job -> job.findEntry().stream()).toList();
+  JobRegistry getRegistry() {
+    return new JobRegistry(
+        listJobs().stream()
+            .filter(job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
+            .map(ManagedJob::getEntry)
+            .toList(),
+        context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT));
   }
 
   List<JobStatus> getJobStatuses() {
@@ -209,14 +240,13 @@ final class JobManager implements JobService {
 
   /** Runs the cleanups that are due, in the calling thread. */
   void cleanEndedJobs() {
-    listJobs().forEach(ManagedJob::cleanJob);
+    context.cleaner().cleanBacklog();
   }
 
   /** Ends the term. Its jobs stay as they are in the store. */
   void stopManager() {
+    isStopped = true;
     context.scheduler().stopScheduling();
-    context.planningEngines().close();
-    timer.shutdownNow();
 
     listJobs().forEach(ManagedJob::stopJob);
   }
@@ -231,20 +261,21 @@ final class JobManager implements JobService {
     }
   }
 
-  private void evictEndedJobs() {
-    Iterator<ManagedJob> oldestFirst = jobs.values().iterator();
-    long excessCount =
-        jobs.values().stream().filter(ManagedJob::hasEnded).count() - RETAINED_JOB_COUNT;
-    while (excessCount > 0 && oldestFirst.hasNext()) {
-      ManagedJob job = oldestFirst.next();
-      if (job.hasEnded() && !job.isCleanupDue()) {
-        oldestFirst.remove();
-        excessCount--;
-      }
-    }
+  private Set<JobKey> listLoadingJobs() {
+    return listJobs().stream()
+        .filter(
+            job ->
+                job.getState() == LifecycleState.OPENING
+                    || job.getState() == LifecycleState.LOADING)
+        .map(ManagedJob::getKey)
+        .collect(Collectors.toSet());
   }
 
-  private void scheduleCleanup(ManagedJob job) {
-    ThreadPools.scheduleOnce(timer, CLEANUP_DELAY, () -> cleaners.execute(job::cleanJob));
+  private void evictEndedJobs() {
+    List<ManagedJob> endedJobs =
+        jobs.values().stream().filter(job -> !job.getState().isActive()).toList();
+    endedJobs
+        .subList(0, Math.max(0, endedJobs.size() - RETAINED_JOB_COUNT))
+        .forEach(job -> jobs.remove(job.getKey()));
   }
 }

@@ -1,19 +1,18 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
-import dev.stagewrite.core.table.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,13 +35,21 @@ final class LeaderLease {
   private static final int POLLS_PER_RENEWAL = 2;
   private static final int LATENCY_SAMPLE_COUNT = 5;
   private static final int TIMEOUT_LATENCY_FACTOR = 6;
+
+  /** Keeps the lease from alternating between the sides of a partition that both have clients. */
+  private static final Duration REQUESTED_TAKEOVER_INTERVAL = Duration.ofMinutes(1);
+
   private final ObjectStore store;
+  private final LongSupplier nanoClock;
   private final Location location;
   private final String name;
   private final String id;
   private final Listener listener;
   private final Deque<Long> writeLatenciesMillis = new ArrayDeque<>();
   private volatile @Nullable ClusterRecord lastRecord;
+  private volatile long lastResponseNanos;
+  private volatile long requestedTakeoverEpoch = CoordinatorMessage.STANDBY_EPOCH;
+  private volatile long requestedTakeoverNanos;
   private @Nullable String lastEtag;
   private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
   private long pollCount;
@@ -58,11 +65,11 @@ final class LeaderLease {
 
   /** The coordinator that the lease belongs to. */
   interface Listener {
-    void startTerm(long epoch, List<JobEntry> jobs);
+    void startTerm(long epoch, JobRegistry registry);
 
     void endTerm();
 
-    List<JobEntry> getJobEntries();
+    JobRegistry getRegistry();
 
     /** Counts the workers from which a message has recently arrived. */
     int countWorkers();
@@ -74,11 +81,13 @@ final class LeaderLease {
     void observeJobs(List<JobEntry> jobs);
   }
 
-  LeaderLease(Environment environment, Location statePrefix, String name, Listener listener) {
-    this.store = environment.store();
-    this.location = statePrefix.resolve("lease");
-    this.name = name;
-    this.id = environment.generateUuid();
+  LeaderLease(CoordinatorSettings settings, String id, LongSupplier nanoClock, Listener listener) {
+    this.nanoClock = nanoClock;
+    this.requestedTakeoverNanos = nanoClock.getAsLong() - REQUESTED_TAKEOVER_INTERVAL.toNanos();
+    this.store = settings.stateStore();
+    this.location = settings.statePrefix().resolve("lease");
+    this.name = settings.name();
+    this.id = id;
     this.listener = listener;
   }
 
@@ -86,6 +95,32 @@ final class LeaderLease {
   @Nullable String getHolderName() {
     ClusterRecord record = lastRecord;
     return record == null ? null : record.holderName();
+  }
+
+  /**
+   * Returns whether the store has shown the lease within its timeout. Otherwise another coordinator
+   * may have taken it over unnoticed.
+   */
+  boolean isStoreReachable() {
+    ClusterRecord record = lastRecord;
+    return record != null
+        && (nanoClock.getAsLong() - lastResponseNanos) / 1_000_000
+            < record.timeoutMillis() + POLLS_PER_RENEWAL * POLL_INTERVAL.toMillis();
+  }
+
+  /**
+   * Makes this standby take over, because its clients cannot reach the holder through it. It must
+   * reach as many workers as the holder.
+   */
+  void requestTakeover() {
+    ClusterRecord record = lastRecord;
+    if (record != null
+        && listener.countWorkers() >= Objects.requireNonNullElse(record.workerCount(), 0)
+        && nanoClock.getAsLong() - requestedTakeoverNanos
+            >= REQUESTED_TAKEOVER_INTERVAL.toNanos()) {
+      requestedTakeoverNanos = nanoClock.getAsLong();
+      requestedTakeoverEpoch = record.epoch();
+    }
   }
 
   /** Renews the lease or watches it. Call it with {@link #POLL_INTERVAL} between calls. */
@@ -106,11 +141,14 @@ final class LeaderLease {
         && (record == null
             || record.holderId() == null
             || (isFirstRead && record.holderName().equals(name))
+            || record.epoch() == requestedTakeoverEpoch
             || hasHolderFailed(record))) {
       writeRecord(
-          record == null ? 1 : record.epoch() + 1, id, record == null ? List.of() : record.jobs());
+          record == null ? 1 : record.epoch() + 1,
+          id,
+          record == null ? JobRegistry.EMPTY : record.registry());
     } else if (!isHeld() && record != null) {
-      listener.observeJobs(record.jobs());
+      listener.observeJobs(record.registry().jobs());
     }
   }
 
@@ -132,7 +170,7 @@ final class LeaderLease {
   /** Writes the current registry if the lease is held, and returns whether it is still held. */
   synchronized boolean renewLease() {
     while (isHeld()) {
-      if (writeRecord(heldEpoch, id, listener.getJobEntries())) {
+      if (writeRecord(heldEpoch, id, listener.getRegistry())) {
         return true;
       }
     }
@@ -143,7 +181,7 @@ final class LeaderLease {
   synchronized void releaseLease() {
     isReleased = true;
     if (isHeld()) {
-      writeRecord(heldEpoch, null, listener.getJobEntries());
+      writeRecord(heldEpoch, null, listener.getRegistry());
     }
   }
 
@@ -154,13 +192,13 @@ final class LeaderLease {
   private @Nullable ClusterRecord readRecord() {
     StoredObject object = store.getObject(location).orElse(null);
     ClusterRecord record =
-        object == null ? null : Json.decodeRecord(object.content(), ClusterRecord.class, location);
+        object == null ? null : ClusterRecord.FORMAT.decodeRecord(object.content(), location);
     hasReadRecord = true;
     observeRecord(record, object == null ? null : object.etag());
     return record;
   }
 
-  private boolean writeRecord(long epoch, @Nullable String holderId, List<JobEntry> jobs) {
+  private boolean writeRecord(long epoch, @Nullable String holderId, JobRegistry registry) {
     ClusterRecord previous = lastRecord;
     ClusterRecord record =
         new ClusterRecord(
@@ -170,12 +208,14 @@ final class LeaderLease {
             name,
             computeTimeoutMillis(),
             listener.countWorkers(),
-            jobs);
-    long startNanos = System.nanoTime();
+            registry);
+    long startNanos = nanoClock.getAsLong();
     Optional<String> etag =
         store.putObject(
-            location, Payload.of(Json.encodeRecord(record)), WriteCondition.ifUnchanged(lastEtag));
-    writeLatenciesMillis.add((System.nanoTime() - startNanos) / 1_000_000);
+            location,
+            Payload.of(ClusterRecord.FORMAT.encodeRecord(record)).withReserveAccess(),
+            WriteCondition.ifUnchanged(lastEtag));
+    writeLatenciesMillis.add((nanoClock.getAsLong() - startNanos) / 1_000_000);
     if (writeLatenciesMillis.size() > LATENCY_SAMPLE_COUNT) {
       writeLatenciesMillis.remove();
     }
@@ -205,6 +245,7 @@ final class LeaderLease {
   private void observeRecord(@Nullable ClusterRecord record, @Nullable String etag) {
     unchangedCount = Objects.equals(etag, lastEtag) ? unchangedCount + 1 : 0;
     lastEtag = etag;
+    lastResponseNanos = nanoClock.getAsLong();
     lastRecord = record;
     boolean isOwn = record != null && id.equals(record.holderId());
     if (isHeld() && !isOwn) {
@@ -216,10 +257,10 @@ final class LeaderLease {
           "coordinator={} is active in epoch={} with jobCount={}",
           name,
           record.epoch(),
-          record.jobs().size());
+          record.registry().jobs().size());
       heldEpoch = record.epoch();
       isolatedHolderCount = 0;
-      listener.startTerm(record.epoch(), record.jobs());
+      listener.startTerm(record.epoch(), record.registry());
     }
   }
 }

@@ -3,257 +3,337 @@ package dev.stagewrite.cluster.coordinator;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.maintenance.GarbageCollector;
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.QueryJobOpener;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One job of a coordinator term, from its submission or recovery until its cleanup. Thread-safe.
+ * The state machine of one job in a coordinator term, from its submission or recovery until its
+ * outcome. Thread-safe; no request is sent under its monitor.
  */
-final class ManagedJob {
+final class ManagedJob implements StageTracker.Owner {
+  /** The coordinators that may stop while they load a job, before the next one suspends it. */
+  static final int UNFINISHED_RECOVERY_LIMIT = 3;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ManagedJob.class);
+  private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final TermContext context;
-  private final JobEntry entry;
-  private final Consumer<ManagedJob> endListener;
-  private final long startNanos = System.nanoTime();
+  private final JobKey key;
+  private final long startNanos;
   private final CountDownLatch endLatch = new CountDownLatch(1);
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
-  private volatile @Nullable JobExecution execution;
-  private volatile @Nullable JobProgress finalProgress;
-  private volatile long endNanos;
 
-  /** Whether the job exists in the store, so that a successor could continue it. */
-  private volatile boolean isOpened;
+  private volatile LifecycleState state;
+  private volatile JobEntry entry;
+  private volatile List<String> warnings = List.of();
 
-  private volatile boolean isRegistered;
-  private volatile boolean isCleanupDue;
-  private volatile boolean isStopped;
+  /** Present in REGISTERING, RUNNING and COMMITTING. */
+  private volatile @Nullable StageTracker tracker;
 
-  ManagedJob(TermContext context, JobEntry entry, Consumer<ManagedJob> endListener) {
+  /** Present in ENDED and REFUSED. */
+  private @Nullable JobStatus finalStatus;
+
+  /** {@code state} is OPENING for a submission, and LOADING for an entry of the registry. */
+  ManagedJob(TermContext context, JobEntry entry, LifecycleState state) {
     this.context = context;
+    this.key = entry.key();
     this.entry = entry;
-    this.endListener = endListener;
+    this.state = state;
+    this.startNanos = context.tasks().getNanos();
   }
 
-  /** Returns {@code progress} with the outcome of an ended job. */
-  static JobProgress applyOutcome(JobProgress progress, JobState endedState) {
+  /** Plans or resumes the job. A new job is registered after its first batches were dispatched. */
+  void openJob(JobSubmission submission, int slotCount) {
     try {
-      return progress.withResult(Committer.getOutcome(progress.key().jobId(), endedState), 0);
-    } catch (StagewriteException e) {
-      return progress.withPhase(JobProgress.Phase.FAILED, Failure.of(e));
+      QueryJobOpener.Result result = context.backend().openJob(submission, slotCount);
+      warnings = result.warnings();
+      Job job = result.opened().job();
+      if (job == null) {
+        endJob(getProgress().withOutcome(result.opened().state()).withEarlierOutcome());
+      } else if (result.isNew()) {
+        StageTracker started = new StageTracker(context, entry, job, true, this);
+        startTracker(started, LifecycleState.REGISTERING);
+        started.runStep(this::registerJob);
+      } else if (changeState(LifecycleState.LOADING, null)) {
+        recoverJob();
+      }
+    } catch (RuntimeException | Error e) {
+      endWithFailure(Failure.of(e));
     }
   }
 
-  /** Loads the classes that continuing a job needs, ahead of a takeover. It writes nothing. */
-  static void warmUpRecovery(Environment environment, JobKey key) {
-    try {
-      Job job = Job.load(Table.at(environment, key.table()), key.jobId());
-      Committer committer = new Committer(job);
-      committer.prepareCommit();
-      job.findFragment(0, null).ifPresent(committer::registerFragment);
-    } catch (StagewriteException e) {
-      LOGGER.debug("job={} was not loaded for the warm-up: {}", key.jobId(), e.getMessage());
+  private void registerJob() {
+    if (context.saveRegistry().getAsBoolean()) {
+      synchronized (this) {
+        if (state == LifecycleState.REGISTERING) {
+          changeState(LifecycleState.RUNNING, tracker);
+        }
+      }
     }
   }
 
   /**
-   * Plans or resumes the job, starts it, and then runs {@code saveRegistry} outside the path of its
-   * first batches.
+   * Continues an existing job. The registry counts the try first, in case it stops this process.
    */
-  void openJob(QueryRequest request, int slotCount, BooleanSupplier saveRegistry) {
-    try {
-      AtomicBoolean isNew = new AtomicBoolean();
-      JobOpener.OpenedJob opened =
-          new JobOpener(getTable())
-              .openJob(
-                  request.jobId(),
-                  request.toOptions(),
-                  head -> {
-                    isNew.set(true);
-                    return new QueryPlanner(
-                            context.environment(), slotCount, context.planningEngines())
-                        .defineJob(request, head);
-                  });
-      isOpened = true;
-      Job job = opened.job();
-      if (job == null) {
-        endJob(applyOutcome(getProgress(), opened.state()));
-        return;
-      }
-      startExecution(job, opened.state(), isNew.get() ? -1 : job.getPlan().batchCount());
-    } catch (RuntimeException | Error e) {
-      endJob(getProgress().withPhase(JobProgress.Phase.FAILED, Failure.of(e)));
+  void recoverJob() {
+    int recoveryCount = entry.unfinishedRecoveryCount();
+    if (recoveryCount >= UNFINISHED_RECOVERY_LIMIT) {
+      endWithFailure(
+          new Failure(
+              ErrorCode.FAILURE,
+              String.format(
+                  Locale.ROOT,
+                  "Job '%s' of table %s is suspended, because %d coordinators in a row stopped while they loaded it. Check their logs and heap size; 'stagewrite run' with this --job-id resumes the job",
+                  key.jobId(),
+                  key.table(),
+                  recoveryCount)));
       return;
     }
-    isRegistered =
-        OutageRetries.callThroughOutage(entry.key(), () -> isStopped, saveRegistry::getAsBoolean);
+    new OutageRetries(
+            context.tasks(), key, () -> state != LifecycleState.LOADING, this::endWithFailure)
+        .runStep(
+            () -> {
+              entry = entry.withUnfinishedRecoveryCount(recoveryCount + 1);
+              try {
+                if (context.saveRegistry().getAsBoolean()) {
+                  loadJob();
+                }
+              } finally {
+                entry = entry.withUnfinishedRecoveryCount(0);
+              }
+            });
   }
 
-  /** Marks a job from the registry, before the registry is next written. */
-  void markRegistered() {
-    isOpened = true;
-    isRegistered = true;
-  }
-
-  /** Continues a job that a predecessor registered. */
-  void recoverJob() {
-    try {
-      OutageRetries.callThroughOutage(
-          entry.key(),
-          () -> isStopped,
-          () -> {
-            JobState state =
-                new JobStateMachine(getTable(), entry.key().jobId()).resolveState().state();
-            if (state.hasEnded()) {
-              endJob(applyOutcome(getProgress(), state));
-            } else {
-              startExecution(
-                  Job.load(getTable(), entry.key().jobId(), state), state, entry.dispatchLimit());
-            }
-            return state;
-          });
-    } catch (RuntimeException | Error e) {
-      endJob(getProgress().withPhase(JobProgress.Phase.FAILED, Failure.of(e)));
+  private void loadJob() {
+    Table table = Table.at(context.environment(), key.table());
+    JobState stored = new JobStateMachine(table, key.jobId()).resolveState().state();
+    if (stored.hasEnded()) {
+      endJob(getProgress().withOutcome(stored));
+    } else {
+      startTracker(
+          new StageTracker(context, entry, Job.load(table, key.jobId(), stored), false, this),
+          LifecycleState.RUNNING);
     }
   }
 
-  private void startExecution(Job job, JobState state, int dispatchLimit) {
-    JobExecution started =
-        new JobExecution(context, entry, job, state.planId(), dispatchLimit, this::endJob);
-    JobProgress progress = started.getProgress();
+  private void startTracker(StageTracker started, LifecycleState nextState) {
+    if (!changeState(nextState, started)) {
+      return;
+    }
+    JobProgress progress = getProgress();
     LOGGER.info(
-        "job={} runs with batchCount={} stagedBatchCount={} table={}",
-        job.getId(),
+        "{} runs with batchCount={} stagedBatchCount={}",
+        key.formatLogFields(),
         progress.batchCount(),
-        progress.stagedBatchCount(),
-        entry.key().table());
-    execution = started;
-    if (!isStopped) {
-      started.startExecution();
+        progress.stagedBatchCount());
+    context.runAsync(started.committer::prepareCommit);
+    context
+        .tasks()
+        .scheduleOnce(
+            STATE_CHECK_INTERVAL,
+            () -> {
+              BooleanSupplier isStopped = () -> !isUsing(started);
+              context
+                  .tasks()
+                  .scheduleRepeatedly(STATE_CHECK_INTERVAL, isStopped, () -> checkJob(started));
+              context
+                  .tasks()
+                  .scheduleRepeatedly(
+                      STATE_CHECK_INTERVAL, isStopped, started::releaseExchangeData);
+            });
+    started.advanceStages();
+  }
+
+  private void checkJob(StageTracker current) {
+    if (!abortIfOverLimit(current) && state != LifecycleState.COMMITTING) {
+      followStoredState(current);
     }
   }
 
-  private void endJob(JobProgress progress) {
-    Failure failure = progress.failure();
+  private boolean abortIfOverLimit(StageTracker current) {
+    Optional<String> reason =
+        entry.findExceededLimit(context.environment().clock().millis(), current.sumOutputBytes());
+    reason.ifPresent(
+        text -> endJob(getProgress().withOutcome(current.job.getStateMachine().abortJob(text))));
+    return reason.isPresent();
+  }
+
+  /** Returns whether the job has ended or restarted in the store, and then follows it. */
+  private boolean followStoredState(StageTracker current) {
+    JobState stored =
+        current
+            .job
+            .getStateMachine()
+            .findState()
+            .map(JobStateMachine.Observation::state)
+            .orElse(null);
+    if (stored == null) {
+      endWithFailure(
+          new Failure(
+              ErrorCode.FAILURE,
+              "The state of job '" + key.jobId() + "' was deleted from " + key.table()));
+    } else if (stored.hasEnded()) {
+      endJob(getProgress().withOutcome(stored));
+    } else if (current.job.isCurrent(stored)) {
+      return false;
+    } else {
+      reloadJob(current, stored);
+    }
+    return true;
+  }
+
+  private synchronized void reloadJob(StageTracker current, JobState restartedState) {
+    if (isUsing(current) && changeState(LifecycleState.LOADING, null)) {
+      LOGGER.info("{} has a new plan or new generations", key.formatLogFields());
+      context.runAsync(this::recoverJob);
+      context.runAsync(() -> current.releaseReplacedStages(restartedState));
+    }
+  }
+
+  @Override
+  public boolean isUsing(StageTracker candidate) {
+    return candidate.equals(tracker);
+  }
+
+  @Override
+  public void finishJob(StageTracker current) {
     synchronized (this) {
-      if (finalProgress != null || isStopped) {
+      if (!isUsing(current) || !changeState(LifecycleState.COMMITTING, current)) {
         return;
       }
-      isCleanupDue =
-          progress.result() != null || (failure != null && failure.code() == ErrorCode.JOB_ABORTED);
-      endNanos = System.nanoTime();
-      if (progress.phase() != JobProgress.Phase.STAGED) {
-        context
-            .counters()
-            .incrementCount(
-                failure == null
-                    ? EventCounters.Event.COMMITTED_JOBS
-                    : EventCounters.Event.FAILED_JOBS);
-      }
-      finalProgress = progress;
     }
+    current.runStep(
+        () -> {
+          if (abortIfOverLimit(current)) {
+            return;
+          }
+          if (entry.shouldCommit()) {
+            long commitStartNanos = context.tasks().getNanos();
+            context
+                .backend()
+                .commitJob(
+                    current.job,
+                    current.committer,
+                    result -> announceResult(current, result, commitStartNanos));
+          } else {
+            context.backend().checkStagedResult(current.job, current.committer);
+            endJob(getProgress().withPhase(JobProgress.Phase.STAGED, null));
+          }
+        });
+  }
+
+  private void announceResult(StageTracker current, CommitResult result, long commitStartNanos) {
+    double latencyMillis = (context.tasks().getNanos() - current.getLastReportNanos()) / 1e6;
+    endJob(getProgress().withResult(result, latencyMillis));
     LOGGER.info(
-        "job={} is {}: {}",
-        entry.key().jobId(),
+        "{} commitMillis={} queueMillis={} {}",
+        key.formatLogFields(),
+        Math.round(latencyMillis),
+        (commitStartNanos - current.getLastReportNanos()) / 1_000_000,
+        current.committer.getCommitPhases());
+  }
+
+  /** Another process's commit, abort or restart makes batches fail, so it takes precedence. */
+  @Override
+  public void failJob(StageTracker current, Failure failure) {
+    new OutageRetries(
+            context.tasks(), key, () -> !isUsing(current), unused -> endWithFailure(failure))
+        .runStep(
+            () -> {
+              if (!followStoredState(current)) {
+                endWithFailure(failure);
+              }
+            });
+  }
+
+  private void endWithFailure(Failure failure) {
+    endJob(getProgress().withPhase(JobProgress.Phase.FAILED, failure));
+  }
+
+  private synchronized void endJob(JobProgress progress) {
+    if (!state.isActive()) {
+      return;
+    }
+    Failure failure = progress.failure();
+    finalStatus = new JobStatus(progress, ScheduleStatus.EMPTY, getElapsedMillis());
+    if (progress.phase() != JobProgress.Phase.STAGED) {
+      context
+          .counters()
+          .incrementCount(
+              failure == null
+                  ? EventCounters.Event.COMMITTED_JOBS
+                  : EventCounters.Event.FAILED_JOBS);
+    }
+    if (progress.result() != null || (failure != null && failure.code() == ErrorCode.JOB_ABORTED)) {
+      context.cleaner().scheduleCleanup(key);
+    }
+    changeState(
+        state == LifecycleState.OPENING && failure != null
+            ? LifecycleState.REFUSED
+            : LifecycleState.ENDED,
+        null);
+    LOGGER.info(
+        "{} is {}: {}",
+        key.formatLogFields(),
         progress.phase(),
         failure == null ? "rowCount=" + progress.rowCount() : failure.toSingleLine());
-    stopJob();
-    endListener.accept(this);
   }
 
   /** Releases the job's structures and waiting clients, and leaves it as it is in the store. */
   void stopJob() {
-    isStopped = true;
-    endLatch.countDown();
-    JobExecution current = execution;
-    execution = null;
-    if (current != null) {
-      current.stopExecution();
+    changeState(LifecycleState.STOPPED, null);
+  }
+
+  /** The only writer of {@code state} and {@code tracker}. Returns false if it changed nothing. */
+  private synchronized boolean changeState(
+      LifecycleState nextState, @Nullable StageTracker nextTracker) {
+    if (!state.canBecome(nextState)) {
+      return false;
     }
-  }
-
-  void checkState() {
-    JobExecution current = execution;
-    if (current != null) {
-      current.checkState();
+    StageTracker previous = tracker;
+    state = nextState;
+    tracker = nextTracker;
+    if (previous == null && nextTracker != null) {
+      nextTracker.addSchedule();
+    } else if (previous != null && nextTracker == null) {
+      previous.removeSchedule(finalStatus != null && finalStatus.progress().failure() == null);
     }
-  }
-
-  /**
-   * Reclaims the losing attempts and the records of the ended job. After a failure, {@code gc} does
-   * it.
-   */
-  void cleanJob() {
-    if (!isCleanupDue) {
-      return;
+    if (!nextState.isActive()) {
+      endLatch.countDown();
     }
-    try {
-      OutageRetries.callThroughOutage(
-          entry.key(),
-          Thread.currentThread()::isInterrupted,
-          () -> new GarbageCollector(getTable()).collectJob(entry.key().jobId(), false));
-      context.counters().incrementCount(EventCounters.Event.CLEANED_JOBS);
-    } catch (RuntimeException e) {
-      LOGGER.warn(
-          "job={} was not cleaned up; run 'stagewrite gc': {}",
-          entry.key().jobId(),
-          Failure.of(e).toSingleLine());
-    }
-    isCleanupDue = false;
+    return true;
   }
 
-  /** Refuses a submission that differs from the one that is running. */
-  void checkSameSubmission(JobEntry other) {
-    if (!other.optionsHash().equals(entry.optionsHash())
-        || other.shouldCommit() != entry.shouldCommit()) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' is already running with other options. Use the same options to attach to it, or another job id",
-          entry.key().jobId());
-    }
+  LifecycleState getState() {
+    return state;
   }
 
-  /** Returns the job's entry in the registry, or empty if a successor would have nothing to do. */
-  Optional<JobEntry> findEntry() {
-    JobExecution current = execution;
-    return isOpened && (!hasEnded() || isCleanupDue)
-        ? Optional.of(
-            entry.withDispatchLimit(
-                Math.max(entry.dispatchLimit(), current == null ? 0 : current.getDispatchLimit())))
-        : Optional.empty();
+  JobKey getKey() {
+    return key;
   }
 
-  boolean hasEnded() {
-    return finalProgress != null;
-  }
-
-  boolean isOpened() {
-    return isOpened;
-  }
-
-  boolean isCleanupDue() {
-    return isCleanupDue;
+  /** Returns what a successor needs to continue the job. */
+  JobEntry getEntry() {
+    StageTracker current = tracker;
+    return current == null ? entry : current.updateEntry(entry);
   }
 
   void countZombieWrite() {
@@ -261,39 +341,30 @@ final class ManagedJob {
   }
 
   JobProgress awaitProgress(Duration timeout) {
-    try {
-      endLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new StagewriteException(
-          ErrorCode.FAILURE, "Interrupted while waiting for job '" + entry.key().jobId() + "'", e);
-    }
+    context.tasks().awaitLatch(endLatch, timeout);
     return getProgress();
   }
 
-  JobProgress getProgress() {
-    JobExecution current = execution;
-    JobProgress ended = finalProgress;
-    if (ended != null) {
-      return ended.withZombieWriteCount(zombieWriteCount.get());
+  synchronized JobProgress getProgress() {
+    StageTracker current = tracker;
+    if (finalStatus != null) {
+      return finalStatus.progress().withZombieWriteCount(zombieWriteCount.get());
     }
-    if (current == null) {
-      return JobProgress.ofEmpty(entry.key(), JobProgress.Phase.PLANNING, null);
-    }
-    return isRegistered
-        ? current.getProgress()
-        : current.getProgress().withPhase(JobProgress.Phase.PLANNING, null);
+    return (current == null
+            ? JobProgress.ofEmpty(key, state.toPhase(), null)
+            : current.getProgress(state.toPhase()))
+        .withWarnings(warnings);
   }
 
-  JobStatus getStatus() {
-    JobExecution current = execution;
+  synchronized JobStatus getStatus() {
+    StageTracker current = tracker;
     return new JobStatus(
         getProgress(),
         current == null ? ScheduleStatus.EMPTY : current.getScheduleStatus(),
-        ((hasEnded() ? endNanos : System.nanoTime()) - startNanos) / 1_000_000);
+        finalStatus == null ? getElapsedMillis() : finalStatus.elapsedMillis());
   }
 
-  private Table getTable() {
-    return Table.at(context.environment(), entry.key().table());
+  private long getElapsedMillis() {
+    return (context.tasks().getNanos() - startNanos) / 1_000_000;
   }
 }

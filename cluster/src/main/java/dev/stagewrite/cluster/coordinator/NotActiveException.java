@@ -4,7 +4,13 @@ package dev.stagewrite.cluster.coordinator;
 public final class NotActiveException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  NotActiveException(String name) {
-    super("Coordinator " + name + " is a standby", null, false, false);
+  NotActiveException(String name, Coordinator.Role role) {
+    super(
+        "Coordinator "
+            + name
+            + (role == Coordinator.Role.STANDBY ? " is a standby" : " cannot reach the store"),
+        null,
+        false,
+        false);
   }
 }

@@ -2,48 +2,49 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries the steps of a running job through a store outage that outlasts the retries of single
- * requests.
+ * Carries the steps of a job through a store outage that outlasts the retries of single requests.
+ *
+ * @param isStopped ends the retries
+ * @param failureListener receives the failure of a step that is not retried
  */
-final class OutageRetries {
+record OutageRetries(
+    TaskRunner tasks, JobKey key, BooleanSupplier isStopped, Consumer<Failure> failureListener) {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutageRetries.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  private OutageRetries() {}
+  /** Runs the idempotent {@code step} in the calling thread, and its retries in the background. */
+  void runStep(Runnable step) {
+    runStep(step, tasks.getNanos());
+  }
 
-  /**
-   * Calls the idempotent {@code step} until the store lets it finish, the timeout passes or {@code
-   * isStopped} holds.
-   */
-  static <T> T callThroughOutage(JobKey key, BooleanSupplier isStopped, Supplier<T> step) {
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        return step.get();
-      } catch (StagewriteException e) {
-        boolean isOutage =
-            e.getCode() == ErrorCode.STORE_UNAVAILABLE
-                || (e.getCode() == ErrorCode.OUTCOME_UNKNOWN
-                    && e.getCause() != null
-                    && StagewriteException.getCodeOf(e.getCause()) == ErrorCode.STORE_UNAVAILABLE);
-        if (!isOutage
-            || isStopped.getAsBoolean()
-            || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-          throw e;
-        }
-        LOGGER.warn("job={} waits for the store: {}", key.jobId(), Failure.of(e).toSingleLine());
-        Sleeper.SYSTEM.sleep(RETRY_DELAY);
+  private void runStep(Runnable step, long startNanos) {
+    try {
+      if (!isStopped.getAsBoolean()) {
+        step.run();
+      }
+    } catch (RuntimeException | Error e) {
+      Failure failure = Failure.of(e);
+      boolean isOutage =
+          failure.code() == ErrorCode.STORE_UNAVAILABLE
+              || (failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                  && e.getCause() != null
+                  && StagewriteException.getCodeOf(e.getCause()) == ErrorCode.STORE_UNAVAILABLE);
+      if (isOutage && tasks.getNanos() - startNanos < TIMEOUT.toNanos()) {
+        LOGGER.warn("{} waits for the store: {}", key.formatLogFields(), failure.toSingleLine());
+        tasks.scheduleOnce(RETRY_DELAY, () -> runStep(step, startNanos));
+      } else {
+        failureListener.accept(failure);
       }
     }
   }

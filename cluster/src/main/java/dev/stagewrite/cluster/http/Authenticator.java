@@ -46,7 +46,7 @@ final class Authenticator implements Handler<RoutingContext> {
             ? header.substring(BEARER_PREFIX.length())
             : isPage ? decodePassword(header) : "";
     if (matchesToken(token, settings.token())
-        || (isCatalog && matchesToken(token, settings.readToken()))) {
+        || ((isCatalog || isPage) && matchesToken(token, settings.readToken()))) {
       context.next();
     } else if (isCatalog) {
       CatalogRoutes.sendError(

@@ -32,8 +32,22 @@ public record ClusterAccess(List<URI> endpoints, String token, @Nullable Path tr
     return endpoints.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new ClusterAccess(
-                endpoints, readToken(variables), findFile(variables, "STAGEWRITE_TLS_CA")));
+            new ClusterAccess(endpoints, readToken(variables), findTrustedCertificates(variables)));
+  }
+
+  /** Returns the file in {@code STAGEWRITE_TLS_CA}, or null if the variable is not set. */
+  public static @Nullable Path findTrustedCertificates(Map<String, String> variables) {
+    return findFile(variables, "STAGEWRITE_TLS_CA");
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "ClusterAccess[endpoints="
+        + endpoints
+        + ", trustedCertificates="
+        + trustedCertificates
+        + "]";
   }
 
   /**

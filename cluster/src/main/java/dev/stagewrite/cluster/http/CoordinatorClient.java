@@ -40,12 +40,16 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorClient implements JobService {
   private static final Duration INITIAL_REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAXIMUM_REQUEST_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(30);
+  static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(30);
 
   /** How long the client retries while no coordinator has ever answered. */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(5);
+
+  /** While a coordinator answers, the client waits as long as its job waits for the store. */
+  private static final Duration STORE_OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private final ClusterAccess access;
   private final @Nullable SSLSocketFactory socketFactory;
@@ -98,6 +102,7 @@ public final class CoordinatorClient implements JobService {
       List<String> errors = new ArrayList<>();
       boolean hasTimedOut = false;
       boolean hasStandbyAnswered = false;
+      int untrustedCount = 0;
       int firstIndex = activeIndex;
       for (int offset = 0; offset < access.endpoints().size(); offset++) {
         int index = (firstIndex + offset) % access.endpoints().size();
@@ -120,7 +125,15 @@ public final class CoordinatorClient implements JobService {
           hasStandbyAnswered = true;
           errors.add(endpoint + " is not active or cannot reach the store");
         } catch (IOException e) {
-          checkCertificateTrusted(endpoint, e);
+          if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
+            untrustedCount++;
+            errors.add(
+                "The certificate of "
+                    + endpoint
+                    + " is not trusted; check STAGEWRITE_TLS_CA: "
+                    + e.getMessage());
+            continue;
+          }
           hasTimedOut |= e instanceof SocketTimeoutException;
           boolean wasClosed =
               e instanceof SSLException || (isConnected && e instanceof SocketException);
@@ -128,8 +141,14 @@ public final class CoordinatorClient implements JobService {
               endpoint + ": " + e + (wasClosed ? ClusterAccess.suggestScheme(endpoint) : ""));
         }
       }
-      if (System.nanoTime() - startNanos
-          > (hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT).toNanos()) {
+      if (untrustedCount == access.endpoints().size() && !mayHaveBeenSent) {
+        throw new StagewriteException(ErrorCode.INVALID_INPUT, String.join("; ", errors), null);
+      }
+      Duration retryTimeout =
+          hasStandbyAnswered
+              ? STORE_OUTAGE_TIMEOUT
+              : hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT;
+      if (System.nanoTime() - startNanos > retryTimeout.toNanos()) {
         throw describeUnreachable(errors, mayHaveBeenSent ? key : null);
       }
       // A slow network looks like a paused coordinator, so each round allows more time. If a
@@ -143,20 +162,6 @@ public final class CoordinatorClient implements JobService {
                       MAXIMUM_REQUEST_TIMEOUT))
               : timeout;
       Sleeper.SYSTEM.sleep(RETRY_DELAY);
-    }
-  }
-
-  /** Throws if {@code failure} reports an untrusted certificate, which no retry corrects. */
-  private static void checkCertificateTrusted(URI endpoint, IOException failure) {
-    if (failure instanceof SSLHandshakeException
-        && failure.getCause() instanceof CertificateException) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "The certificate of "
-              + endpoint
-              + " is not trusted; check STAGEWRITE_TLS_CA: "
-              + failure.getMessage(),
-          failure);
     }
   }
 

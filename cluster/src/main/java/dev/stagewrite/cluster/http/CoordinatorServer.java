@@ -1,5 +1,8 @@
 package dev.stagewrite.cluster.http;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -10,17 +13,22 @@ import dev.stagewrite.cluster.coordinator.JobStatus;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.query.QueryRequest;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a coordinator: the job API, the workers' connections, the REST catalog and the status
@@ -30,24 +38,42 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final int BODY_LIMIT_BYTES = 64 << 20;
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 4;
   private static final int CLIENT_THREAD_COUNT = 512;
+  private static final long ROLE_CHECK_MILLIS = 250;
+
+  /** Below the client's first timeout, so that it sees this standby answer. */
+  private static final Duration FORWARDED_POLL_TIMEOUT = Duration.ofSeconds(2);
+
   private final Coordinator coordinator;
   private final NodeServer server;
+  private final RequestForwarder forwarder;
   private final Executor clientThreads =
       ThreadPools.createBoundedExecutor("stagewrite-client", CLIENT_THREAD_COUNT);
 
   /**
    * Returns once the port is bound. {@code catalog} holds the tables that the REST catalog serves.
+   * A standby verifies the active coordinator with {@code trustedCertificates}.
    */
-  public CoordinatorServer(Coordinator coordinator, TableCatalog catalog, ServerSettings settings) {
+  public CoordinatorServer(
+      Coordinator coordinator,
+      TableCatalog catalog,
+      ServerSettings settings,
+      @Nullable Path trustedCertificates) {
     this.coordinator = coordinator;
     this.server =
         new NodeServer(
             settings,
             Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
             () -> checkHealth(coordinator));
-    addOperation("submit", JobSubmission.class, coordinator::submitJob);
-    addOperation("progress", JobKey.class, coordinator::awaitProgress);
-    addOperation("explain", QueryRequest.class, coordinator::explainQuery);
+    this.forwarder =
+        new RequestForwarder(
+            coordinator, server.getVertx(), settings.certificate() != null, trustedCertificates);
+    addOperation("submit", FORWARDED_POLL_TIMEOUT, JobSubmission.class, coordinator::submitJob);
+    addOperation("progress", FORWARDED_POLL_TIMEOUT, JobKey.class, coordinator::awaitProgress);
+    addOperation(
+        "explain",
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        QueryRequest.class,
+        coordinator::explainQuery);
     server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
     new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
     new StatusRoutes(coordinator, catalog).addRoutes(server.getRouter());
@@ -65,13 +91,30 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   private static NodeServer.Health checkHealth(Coordinator coordinator) {
-    String activeName = coordinator.getActiveName();
-    return new NodeServer.Health(
-        activeName != null,
-        activeName == null
-            ? Map.of("role", "starting", "reason", "The lease has not been read from the store")
-            : Map.of(
-                "role", coordinator.isActive() ? "active" : "standby", "activeName", activeName));
+    Coordinator.Role role = coordinator.getRole();
+    return switch (role) {
+      case STARTING ->
+          new NodeServer.Health(
+              false,
+              Map.of(
+                  "role", role.getLabel(), "reason", "The lease has not been read from the store"));
+      case DISCONNECTED ->
+          new NodeServer.Health(
+              false,
+              Map.of(
+                  "role",
+                  role.getLabel(),
+                  "reason",
+                  "The store has not answered within the lease's timeout"));
+      case ACTIVE, STANDBY ->
+          new NodeServer.Health(
+              true,
+              Map.of(
+                  "role",
+                  role.getLabel(),
+                  "activeName",
+                  requireNonNull(coordinator.getActiveName())));
+    };
   }
 
   private void acceptWorker(RoutingContext context) {
@@ -87,7 +130,8 @@ public final class CoordinatorServer implements AutoCloseable {
             });
   }
 
-  private <T> void addOperation(String name, Class<T> requestType, Function<T, Object> operation) {
+  private <T> void addOperation(
+      String name, Duration forwardedTimeout, Class<T> requestType, Function<T, Object> operation) {
     server
         .getRouter()
         .post("/api/v1/" + name)
@@ -96,6 +140,15 @@ public final class CoordinatorServer implements AutoCloseable {
             context -> {
               byte[] body =
                   context.body().isEmpty() ? new byte[0] : context.body().buffer().getBytes();
+              String activeName = coordinator.getActiveName();
+              Coordinator.Role role = coordinator.getRole();
+              failOnRoleChange(context, role, activeName);
+              if (role == Coordinator.Role.STANDBY
+                  && context.request().getHeader(RequestForwarder.FORWARDED_HEADER) == null) {
+                forwarder.forwardRequest(
+                    context, body, requireNonNull(coordinator.getActiveName()), forwardedTimeout);
+                return;
+              }
               clientThreads.execute(
                   () -> {
                     try {
@@ -106,6 +159,28 @@ public final class CoordinatorServer implements AutoCloseable {
                     }
                   });
             });
+  }
+
+  /** Answers a pending request with 503 once another coordinator should get it. */
+  private void failOnRoleChange(
+      RoutingContext context, Coordinator.Role role, @Nullable String activeName) {
+    long timerId =
+        context
+            .vertx()
+            .setPeriodic(
+                ROLE_CHECK_MILLIS,
+                unused -> {
+                  if (coordinator.getRole() != role
+                      || !Objects.equals(coordinator.getActiveName(), activeName)) {
+                    NodeServer.sendJson(
+                        context,
+                        503,
+                        new Failure(
+                            ErrorCode.FAILURE,
+                            "The active coordinator has changed or has lost the store"));
+                  }
+                });
+    context.addEndHandler(unused -> context.vertx().cancelTimer(timerId));
   }
 
   private void registerMetrics(MeterRegistry registry) {

@@ -75,11 +75,20 @@ final class NodeServer implements AutoCloseable {
   }
 
   static void sendJson(RoutingContext context, int statusCode, Object value) {
-    context
-        .response()
-        .setStatusCode(statusCode)
-        .putHeader("Content-Type", "application/json")
-        .end(Buffer.buffer(Json.encodeValue(value)));
+    sendJsonContent(context, statusCode, Buffer.buffer(Json.encodeValue(value)));
+  }
+
+  /** Does nothing if the request has been answered. */
+  static void sendJsonContent(RoutingContext context, int statusCode, Buffer content) {
+    synchronized (context) {
+      if (!context.response().ended()) {
+        context
+            .response()
+            .setStatusCode(statusCode)
+            .putHeader("Content-Type", "application/json")
+            .end(content);
+      }
+    }
   }
 
   /**

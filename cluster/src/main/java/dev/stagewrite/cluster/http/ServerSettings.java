@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How a node listens.
  *
  * @param port 0 selects a free port
- * @param readToken a second credential that only the catalog accepts
+ * @param readToken a second credential that cannot submit or run jobs
  * @param certificate with {@code privateKey}, the PEM files that enable TLS
  */
 public record ServerSettings(
@@ -34,6 +34,12 @@ public record ServerSettings(
       throw StagewriteException.ofInvalidInput(
           "STAGEWRITE_READ_TOKEN must differ from STAGEWRITE_TOKEN");
     }
+  }
+
+  /** Omits the tokens. */
+  @Override
+  public String toString() {
+    return "ServerSettings[host=" + host + ", port=" + port + ", certificate=" + certificate + "]";
   }
 
   /** Reads the credentials and the TLS files from environment variables. */

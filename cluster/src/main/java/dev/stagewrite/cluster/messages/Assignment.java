@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.messages;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param input the JSON text of the plan's description of the batch; null if the worker must read
  *     it
  * @param delayMillis an injected wait before staging
+ * @param isUrgent whether it takes a slot before earlier assignments, because its job has less than
+ *     its share
  */
 public record Assignment(
     long id,
@@ -17,7 +21,8 @@ public record Assignment(
     Kind kind,
     boolean mayBeStaged,
     long delayMillis,
-    @Nullable String input) {
+    @Nullable String input,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUrgent) {
   /** How the attempt runs. */
   public enum Kind {
     REGULAR,
@@ -29,13 +34,19 @@ public record Assignment(
     ZOMBIE
   }
 
+  /** Returns a copy for another delivery. */
+  public Assignment withDelivery(long newId, boolean isNewUrgent) {
+    return new Assignment(
+        newId, plan, batchIndex, kind, mayBeStaged, delayMillis, input, isNewUrgent);
+  }
+
   /** Returns whether the attempt is an injected fault, which runs to its end. */
-  public boolean survivesLosing() {
+  public boolean isInjected() {
     return kind == Kind.REPLAYED || kind == Kind.ZOMBIE;
   }
 
   /** Returns the prefix of log lines about the attempt. */
   public String describeBatch() {
-    return "job=" + plan.job().jobId() + " batch=" + batchIndex;
+    return plan.job().formatLogFields() + " batch=" + batchIndex;
   }
 }

@@ -21,10 +21,12 @@ public record WorkerMessage(
     List<InputSize> inputSizes,
     List<Computed> computed,
     List<Report> reports,
+    List<OutputSize> outputSizes,
     boolean isDraining) {
-  /** Accepts JSON without {@code inputSizes}. */
+  /** Accepts JSON without {@code inputSizes} and {@code outputSizes}. */
   public WorkerMessage {
     inputSizes = Objects.requireNonNullElse(inputSizes, List.of());
+    outputSizes = Objects.requireNonNullElse(outputSizes, List.of());
   }
 
   /**
@@ -35,7 +37,19 @@ public record WorkerMessage(
    * @param uploading the other attempts that have not been reported
    */
   public record Registration(
-      String name, int slotCount, List<Assignment> pending, List<Assignment> uploading) {}
+      String name,
+      int slotCount,
+      List<Assignment> pending,
+      List<Assignment> uploading,
+      WorkerVersions versions) {
+    /** Accepts JSON without {@code versions}. */
+    public Registration {
+      versions = Objects.requireNonNullElse(versions, WorkerVersions.UNREPORTED);
+    }
+  }
+
+  /** The bytes that an unfinished attempt has written, which count toward its job's size limit. */
+  public record OutputSize(long assignmentId, long sizeBytes) {}
 
   /** The size of an attempt's input, from which the coordinator derives its expected duration. */
   public record InputSize(long assignmentId, long sizeBytes) {}

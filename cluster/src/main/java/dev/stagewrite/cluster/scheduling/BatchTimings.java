@@ -61,6 +61,18 @@ final class BatchTimings {
         (double) (nowNanos - attempt.startedAtNanos) / getCostBytes(attempt));
   }
 
+  /** Returns the median time in a slot, which is infinite until a batch has computed. */
+  double getComputeNanos() {
+    return computeNanosPerByte.isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : computeNanosPerByte.getMedian() * costBytes.getMedian();
+  }
+
+  /** Returns the median time of the round trip and the fetch. */
+  double getLatencyNanos() {
+    return latencyNanosPerByte.getMedian() * costBytes.getMedian();
+  }
+
   /**
    * Returns how many batches a slot must hold so that computing covers the round trip and the fetch
    * of the next ones.

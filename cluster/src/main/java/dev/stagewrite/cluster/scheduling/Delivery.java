@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.cluster.messages.Assignment;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,10 @@ final class Delivery {
   /** Null until the worker has reported it. */
   @Nullable Long inputSizeBytes;
 
-  /** Null while the job of an adopted delivery is not loaded. */
+  /** The bytes that it has written so far. */
+  long outputSizeBytes;
+
+  /** Null while the stage of a predecessor's delivery is not open. */
   @Nullable JobSchedule job;
 
   Delivery(Assignment assignment, WorkerSession worker, int depth, long nowNanos) {
@@ -38,5 +43,10 @@ final class Delivery {
     this.load = (SLOT_LOAD + depth - 1) / depth;
     this.assignedAtNanos = nowNanos;
     this.startedAtNanos = nowNanos;
+  }
+
+  /** Returns the stage of a delivery that has a job. */
+  StageSchedule getStage() {
+    return requireNonNull(job).getStage(assignment.batchIndex());
   }
 }

@@ -1,31 +1,29 @@
 package dev.stagewrite.cluster.scheduling;
 
-import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/**
- * Hands batches to workers: fairly between jobs, idle slots before prefetch, and at a job's tail by
- * moving and duplicating attempts.
- */
+/** Hands batches to workers: within each job's share, and to idle slots before any prefetch. */
 final class Dispatcher {
-  /**
-   * Speculation starts with this many unassigned batches left. An earlier straggler may still
-   * finish in time, and the duplicate of a large batch must start before the small last ones.
-   */
-  private static final int TAIL_BATCHES_PER_SLOT = 4;
+  private static final Comparator<JobSchedule> JOB_ORDER =
+      Comparator.<JobSchedule>comparingInt(job -> job.priority)
+          .reversed()
+          .thenComparingDouble(
+              job ->
+                  (double) job.share.pendingCount / (double) Math.max(1, job.share.pendingLimit));
 
-  /** The share of all slots that a job's duplicates of overdue attempts may occupy. */
-  private static final double SPECULATION_FRACTION = 0.1;
+  private static final Comparator<WorkerSession> WORKER_ORDER =
+      Comparator.<WorkerSession>comparingInt(worker -> worker.faultCount)
+          .thenComparing(WorkerSession::isSlow)
+          .thenComparingDouble(WorkerSession::getUtilization);
 
   /** The scheduled jobs, least recently served first. */
   final List<JobSchedule> jobs = new ArrayList<>();
@@ -56,6 +54,10 @@ final class Dispatcher {
     slotCount -= worker.slotCount;
   }
 
+  int getSlotCount() {
+    return slotCount;
+  }
+
   /** Fills the slots and the prefetch capacity of one worker. */
   void fillWorker(WorkerSession worker, long nowNanos) {
     boolean hasWork = true;
@@ -64,62 +66,70 @@ final class Dispatcher {
     }
   }
 
-  /** Fills all workers evenly, then shortens the tails of the jobs. */
+  /** Fills all workers evenly, the least loaded first. */
   void fillAllWorkers(long nowNanos) {
-    if (jobs.isEmpty()) {
-      return;
-    }
-    jobs.forEach(JobSchedule::adjustWindow);
-    assignInRounds(WorkerSession::hasIdleSlot, nowNanos);
-    assignInRounds(WorkerSession::hasPrefetchCapacity, nowNanos);
-    List<WorkerSession> idleWorkers =
-        workers.stream()
-            .filter(WorkerSession::hasIdleSlot)
-            .sorted(Comparator.comparing(WorkerSession::isSlow))
-            .toList();
-    if (!idleWorkers.isEmpty()) {
-      moveWaitingBatches(idleWorkers, nowNanos);
-    }
-    for (JobSchedule job : jobs) {
-      if (job.countUnassigned() <= TAIL_BATCHES_PER_SLOT * slotCount
-          && !job.isCommitterBehind()
-          && job.pollStragglerScan()) {
-        speculateOnStragglers(job, SPECULATION_FRACTION * slotCount, nowNanos);
+    SlotAllocator.allocateSlots(jobs, workers, nowNanos);
+    if (jobs.stream().anyMatch(job -> job.countAssignable() > 0)) {
+      List<WorkerSession> order = workers.stream().sorted(WORKER_ORDER).toList();
+      assignInRounds(order, worker -> worker.hasIdleSlot() && assignNextBatch(worker, nowNanos));
+      for (JobSchedule job :
+          jobs.stream().filter(job -> job.share.isBelowShare()).sorted(JOB_ORDER).toList()) {
+        assignInRounds(
+            workers.stream().sorted(WORKER_ORDER).toList(),
+            worker ->
+                job.share.isBelowShare()
+                    && worker.acceptsAssignment()
+                    && assignBatch(job, worker, nowNanos));
       }
+      assignInRounds(
+          order, worker -> worker.hasPrefetchCapacity() && assignNextBatch(worker, nowNanos));
     }
+    moveWaitingBatches(nowNanos);
   }
 
-  private void assignInRounds(Predicate<WorkerSession> hasCapacity, long nowNanos) {
-    List<WorkerSession> candidates = List.copyOf(workers);
+  /** Calls {@code assigner} for each worker in turn, until it has returned false for all. */
+  private static void assignInRounds(List<WorkerSession> order, Predicate<WorkerSession> assigner) {
+    List<WorkerSession> candidates = new ArrayList<>(order);
     while (!candidates.isEmpty()) {
-      List<WorkerSession> served = new ArrayList<>();
-      for (WorkerSession worker : candidates) {
-        if (hasCapacity.test(worker) && assignNextBatch(worker, nowNanos)) {
-          served.add(worker);
-        }
-      }
-      candidates = served;
+      candidates.removeIf(assigner.negate());
     }
   }
 
-  /** Assigns a batch of the job that occupies the least capacity. */
   private boolean assignNextBatch(WorkerSession worker, long nowNanos) {
     List<JobSchedule> order = new ArrayList<>(jobs);
-    order.sort(Comparator.comparingLong(job -> job.load));
+    order.sort(JOB_ORDER);
     for (JobSchedule job : order) {
-      JobSchedule.Work work = job.pollWork(worker, nowNanos);
-      if (work != null) {
-        assignWork(job, work, worker, nowNanos);
-        jobs.remove(job);
-        jobs.add(job);
+      // Beyond its share, a job prefetches only behind its own batches.
+      if (job.share.isBelowLimit()
+          && (!job.share.isContended
+              || job.share.isBelowShare()
+              || worker.hasIdleSlot()
+              || worker.streamComputing().anyMatch(delivery -> job.equals(delivery.job)))
+          && assignBatch(job, worker, nowNanos)) {
         return true;
       }
     }
     return false;
   }
 
+  /** Assigns the next batch of a job, and returns whether it had one for {@code worker}. */
+  boolean assignBatch(JobSchedule job, WorkerSession worker, long nowNanos) {
+    Assignment assignment = job.pollAssignment(worker, nowNanos);
+    if (assignment != null) {
+      deliverAssignment(job, assignment, worker, nowNanos);
+      jobs.remove(job);
+      jobs.add(job);
+    }
+    return assignment != null;
+  }
+
   /** Moves prefetched batches from the longest queues to idle slots. */
-  private void moveWaitingBatches(List<WorkerSession> idleWorkers, long nowNanos) {
+  private void moveWaitingBatches(long nowNanos) {
+    List<WorkerSession> idleWorkers = workers.stream().filter(WorkerSession::hasIdleSlot).toList();
+    if (idleWorkers.isEmpty()) {
+      return;
+    }
+
     Queue<WorkerSession> sources =
         new PriorityQueue<>(
             Comparator.comparing(WorkerSession::isSlow)
@@ -132,7 +142,9 @@ final class Dispatcher {
       while (target.hasIdleSlot() && !target.isSlow() && !sources.isEmpty()) {
         Delivery delivery = sources.element().getLastWaiting();
         JobSchedule job = delivery.job;
-        if (job != null && job.failures.isAvoided(target)) {
+        if (job != null
+            && (!job.canRepeatOn(target)
+                || job.hasAttemptOn(delivery.assignment.batchIndex(), target))) {
           break;
         }
         WorkerSession source = sources.remove();
@@ -146,75 +158,21 @@ final class Dispatcher {
     }
   }
 
-  private void moveDelivery(
-      JobSchedule job, Delivery delivery, WorkerSession target, long nowNanos) {
-    Assignment moved = delivery.assignment;
-    assignWork(
-                job,
-                new JobSchedule.Work(
-                    moved.batchIndex(), moved.kind(), moved.mayBeStaged(), moved.delayMillis()),
-                target,
-                nowNanos)
-            .isSpeculative =
+  void moveDelivery(JobSchedule job, Delivery delivery, WorkerSession target, long nowNanos) {
+    deliverAssignment(job, delivery.assignment, target, nowNanos).isSpeculative =
         delivery.isSpeculative;
     cancelDelivery(delivery, nowNanos);
     counters.incrementCount(EventCounters.Event.MOVED_ATTEMPTS);
   }
 
-  private void speculateOnStragglers(JobSchedule job, double attemptLimit, long nowNanos) {
-    long speculativeCount = job.countSpeculativeAttempts(nowNanos);
-    for (Delivery straggler : job.findStragglers(nowNanos)) {
-      WorkerSession source = straggler.worker;
-      boolean hasSlowWorker = job.isDelayedBySlowWorker(straggler, nowNanos);
-      if (!hasSlowWorker && (double) speculativeCount >= attemptLimit) {
-        continue;
-      }
-      // A request that hangs can also be overtaken on the same worker.
-      WorkerSession target = findTarget(job, source).orElse(source);
-      if ((hasSlowWorker && target.isSlow()) || (target.equals(source) && !source.hasIdleSlot())) {
-        continue;
-      }
-      JobSchedule.Work work =
-          job.createRepeatedWork(
-              straggler.assignment.batchIndex(),
-              hasSlowWorker ? ReplayCause.SLOW_WORKER : ReplayCause.STRAGGLER);
-      assignWork(job, work, target, nowNanos).isSpeculative = true;
-      speculativeCount++;
-      counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
-      if (source.isComputing(straggler)
-          && source.countWaiting() > 0
-          && job.equals(source.getLastWaiting().job)) {
-        findTarget(job, source)
-            .ifPresent(next -> moveDelivery(job, source.getLastWaiting(), next, nowNanos));
-      }
-    }
-  }
-
-  /** Returns the worker other than {@code source} that would finish another attempt first. */
-  private Optional<WorkerSession> findTarget(JobSchedule job, WorkerSession source) {
-    return workers.stream()
-        .filter(
-            worker ->
-                worker.isAvailable() && !worker.equals(source) && !job.failures.isAvoided(worker))
-        .min(Comparator.comparingDouble(WorkerSession::estimateFinishTime));
-  }
-
-  private Delivery assignWork(
-      JobSchedule job, JobSchedule.Work work, WorkerSession worker, long nowNanos) {
-    Assignment assignment =
-        new Assignment(
-            nextAssignmentId++,
-            job.plan,
-            work.batchIndex(),
-            work.kind(),
-            work.mayBeStaged(),
-            work.delayMillis(),
-            job.inputs.findInput(work.batchIndex()));
+  /** Sends a copy of {@code template} with a new id. */
+  Delivery deliverAssignment(
+      JobSchedule job, Assignment template, WorkerSession worker, long nowNanos) {
+    Assignment assignment = template.withDelivery(nextAssignmentId++, job.share.isBelowShare());
+    job.share.timings = job.getStage(assignment.batchIndex()).timings;
     Delivery delivery =
-        new Delivery(
-            assignment, worker, job.getTimings(work.batchIndex()).getDepth(slotCount), nowNanos);
+        new Delivery(assignment, worker, job.share.timings.getDepth(slotCount), nowNanos);
     delivery.job = job;
-    job.load += delivery.load;
     job.addAttempt(delivery);
     worker.addPending(delivery, nowNanos);
     worker.enqueueAssignment(assignment);

@@ -14,6 +14,7 @@ public final class EventCounters {
     ASSIGNED_ATTEMPTS("Attempts sent to workers"),
     SPECULATIVE_ATTEMPTS("Attempts that duplicate a straggler"),
     MOVED_ATTEMPTS("Prefetched attempts moved to another worker"),
+    PREEMPTED_ATTEMPTS("Attempts cancelled to give their slots to another job"),
     CANCELLED_ATTEMPTS("Attempts whose result was no longer needed"),
     FAILED_ATTEMPTS("Attempts that failed"),
     LOST_WORKERS("Workers that disconnected or became unresponsive"),

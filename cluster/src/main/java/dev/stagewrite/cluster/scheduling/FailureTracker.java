@@ -23,6 +23,8 @@ final class FailureTracker {
   /** The workers whose latest attempt failed. */
   private final Map<WorkerSession, Backoff> backoffs = new HashMap<>();
 
+  private final Set<WorkerSession> successfulWorkers = new HashSet<>();
+
   private boolean hasHealthyWorker = true;
 
   private record Backoff(int exponent, long endNanos) {}
@@ -59,12 +61,31 @@ final class FailureTracker {
     return crashScores.getOrDefault(batchIndex, 0) >= ISOLATION_SCORE;
   }
 
-  void forgetBatch(int batchIndex) {
+  /**
+   * Records the success of a batch, and counts a fault for each of {@code workers} that failed it.
+   */
+  void addBatchSuccess(int batchIndex, Collection<WorkerSession> workers) {
     crashScores.remove(batchIndex);
-    failedWorkerNames.remove(batchIndex);
+    Set<String> names = failedWorkerNames.remove(batchIndex);
+    if (names != null) {
+      workers.stream()
+          .filter(worker -> names.contains(worker.name))
+          .forEach(worker -> worker.faultCount++);
+    }
+  }
+
+  void addWorkerSuccess(WorkerSession worker) {
+    backoffs.remove(worker);
+    successfulWorkers.add(worker);
+    worker.faultCount = 0;
+  }
+
+  boolean hasSucceeded(WorkerSession worker) {
+    return successfulWorkers.contains(worker);
   }
 
   void forgetWorker(WorkerSession worker) {
+    successfulWorkers.remove(worker);
     backoffs.remove(worker);
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
 
 /**
@@ -14,4 +15,7 @@ public interface JobListener {
 
   /** Stops the job, because one of its batches keeps failing. */
   void failJob(Failure failure);
+
+  /** Returns whether a worker can run the job. The result must depend only on {@code versions}. */
+  boolean canRunOn(WorkerVersions versions);
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -31,6 +32,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Lets a client submit again a job that the previous coordinator had not yet registered. */
+  private static final long ADOPTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A pause of the coordinator counts as at most this much silence of its workers. */
   private static final long MAXIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -39,6 +43,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final EventCounters counters;
   private final Consumer<JobKey> zombieListener;
   private final Dispatcher dispatcher;
+  private final Speculator speculator;
+  private final Preemptor preemptor;
   private long lastTickNanos;
   private boolean isStopped;
 
@@ -53,6 +59,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     this.counters = counters;
     this.zombieListener = zombieListener;
     this.dispatcher = new Dispatcher(epoch, counters);
+    this.speculator = new Speculator(dispatcher, counters);
+    this.preemptor = new Preemptor(dispatcher, counters);
     this.lastTickNanos = nanoClock.getAsLong();
   }
 
@@ -90,27 +98,52 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     };
   }
 
-  /** Starts running a job, and adopts the attempts of it that workers already hold. */
+  /** Adds a job that has no open stage yet. */
   public synchronized void addJob(JobSchedule job) {
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      dispatcher.jobs.add(job);
     }
-    dispatcher.jobs.add(job);
-    for (WorkerSession worker : dispatcher.workers) {
-      adoptDeliveries(worker, job);
-    }
-    dispatchAll();
   }
 
-  /** Stops running a job, and cancels its attempts other than the injected ones. */
-  public synchronized void removeJob(JobSchedule job) {
+  /** Adopts the attempts of these stages that workers already hold, and dispatches the others. */
+  public synchronized void openStages(JobSchedule job, List<OpenedStage> stages) {
+    if (dispatcher.jobs.contains(job)) {
+      stages.forEach(job::openStage);
+      dispatcher.workers.forEach(worker -> adoptDeliveries(worker, job));
+      dispatchAll();
+    }
+  }
+
+  /**
+   * Cancels a predecessor's attempts that no job has adopted, because their job ended or restarted
+   * meanwhile. {@code loadingJobs} may still adopt theirs.
+   */
+  public synchronized void cancelUnadoptedAttempts(Set<JobKey> loadingJobs) {
+    long nowNanos = nanoClock.getAsLong();
+    for (WorkerSession worker : dispatcher.workers) {
+      for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
+        if (delivery.job == null
+            && nowNanos - delivery.assignedAtNanos > ADOPTION_TIMEOUT_NANOS
+            && (worker.isPending(delivery) || !delivery.assignment.isInjected())
+            && !loadingJobs.contains(delivery.assignment.plan().job())) {
+          dispatcher.cancelDelivery(delivery, nowNanos);
+        }
+      }
+    }
+    dispatcher.sendDirectives();
+  }
+
+  /**
+   * Stops running a job and cancels its attempts; the injected ones only unless {@code isStaged}.
+   */
+  public synchronized void removeJob(JobSchedule job, boolean isStaged) {
     if (!dispatcher.jobs.remove(job)) {
       return;
     }
     long nowNanos = nanoClock.getAsLong();
     for (WorkerSession worker : dispatcher.workers) {
       for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
-        if (job.equals(delivery.job) && !delivery.assignment.survivesLosing()) {
+        if (job.equals(delivery.job) && !(isStaged && delivery.assignment.isInjected())) {
           dispatcher.cancelDelivery(delivery, nowNanos);
         }
       }
@@ -146,7 +179,13 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         worker.isUnresponsive = true;
       }
     }
-    dispatchAll();
+    if (!dispatcher.jobs.isEmpty()) {
+      dispatcher.jobs.forEach(JobSchedule::adjustWindow);
+      dispatchAll();
+      preemptor.preemptForStarvedJobs(nowNanos, elapsedNanos);
+      dispatcher.jobs.forEach(job -> speculator.duplicateStragglers(job, nowNanos));
+      dispatcher.sendDirectives();
+    }
   }
 
   /** Sends nothing from now on. The workers keep their attempts for the successor. */
@@ -156,9 +195,22 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.workers.clear();
   }
 
-  /** Returns the bound of the indexes that were assigned so far. */
-  public synchronized int getDispatchLimit(JobSchedule job) {
-    return job.getCursor();
+  /** Returns how many leading batches of each opened stage were assigned, by stage index. */
+  public synchronized Map<Integer, Integer> getDispatchedCounts(JobSchedule job) {
+    return job.getDispatchedCounts();
+  }
+
+  /** Returns the bytes that the unfinished batches of a job have written, each counted once. */
+  public synchronized long sumUnfinishedOutputBytes(JobSchedule job) {
+    return job.attemptsByIndex.entrySet().stream()
+        .filter(batch -> job.isMissing(batch.getKey()))
+        .mapToLong(
+            batch ->
+                batch.getValue().stream()
+                    .mapToLong(attempt -> attempt.outputSizeBytes)
+                    .max()
+                    .orElse(0))
+        .sum();
   }
 
   /** Returns the numbers of attempts beyond the first of each batch. */
@@ -166,9 +218,18 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     return job.getReplayCounts();
   }
 
-  /** Returns the missing batches and the stragglers of a job. */
-  public synchronized ScheduleStatus getJobStatus(JobSchedule job) {
-    return job.getStatus(nanoClock.getAsLong());
+  /** Returns the running batches and the stragglers of a job. */
+  public synchronized ScheduleStatus getJobStatus(JobSchedule job, String missingBatches) {
+    return new ScheduleStatus(
+        job.attemptsByIndex.size(),
+        missingBatches,
+        Speculator.describeStragglers(job, nanoClock.getAsLong()));
+  }
+
+  /** Returns whether workers are registered, and none of them can run a job. */
+  public synchronized boolean lacksCompatibleWorker(JobSchedule job) {
+    return !dispatcher.workers.isEmpty()
+        && dispatcher.workers.stream().noneMatch(job::isCompatible);
   }
 
   /** Returns the registered workers. */
@@ -185,7 +246,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private WorkerSession registerWorker(
       WorkerMessage.Registration registration, Consumer<CoordinatorMessage> sender) {
     long nowNanos = nanoClock.getAsLong();
-    WorkerSession worker = new WorkerSession(registration.name(), registration.slotCount(), sender);
+    WorkerSession worker =
+        new WorkerSession(
+            registration.name(), registration.slotCount(), registration.versions(), sender);
     for (Assignment assignment : registration.uploading()) {
       Delivery delivery = new Delivery(assignment, worker, 1, nowNanos);
       delivery.hasStarted = true;
@@ -202,10 +265,13 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
   private void adoptDeliveries(WorkerSession worker, JobSchedule job) {
     for (Delivery delivery : worker.deliveries.values()) {
-      if (delivery.job == null && delivery.assignment.plan().equals(job.plan)) {
+      if (delivery.job == null
+          && delivery.assignment.plan().equals(job.plan)
+          && job.isMissing(delivery.assignment.batchIndex())) {
         delivery.job = job;
         delivery.isAdopted = true;
-        job.load += worker.isPending(delivery) ? delivery.load : 0;
+        job.share.pendingCount += worker.isPending(delivery) ? 1 : 0;
+        job.share.computingCount += worker.isComputing(delivery) ? 1 : 0;
         if (!worker.isUnresponsive) {
           job.addAttempt(delivery);
         }
@@ -231,8 +297,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /**
-   * Queues the batches of a lost worker, each with the suspicion that it caused the loss. A late
-   * report is still accepted.
+   * Queues the batches of a lost worker, and raises their crash scores. A late report is still
+   * accepted.
    */
   private void abandonDeliveries(WorkerSession worker, int computingScore, int otherScore) {
     counters.incrementCount(EventCounters.Event.LOST_WORKERS);
@@ -261,8 +327,14 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       if (delivery != null) {
         delivery.inputSizeBytes = inputSize.sizeBytes();
         if (delivery.job != null) {
-          delivery.job.getTimings(delivery.assignment.batchIndex()).addInputSize(delivery);
+          delivery.getStage().timings.addInputSize(delivery);
         }
+      }
+    }
+    for (WorkerMessage.OutputSize outputSize : message.outputSizes()) {
+      Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
+      if (delivery != null) {
+        delivery.outputSizeBytes = outputSize.sizeBytes();
       }
     }
     for (WorkerMessage.Computed computed : message.computed()) {
@@ -271,11 +343,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         worker.releaseSlot(delivery, nowNanos);
         delivery.inputSizeBytes = computed.inputSizeBytes();
         if (delivery.job != null && !delivery.isAdopted) {
-          worker.addSlowdown(
-              delivery
-                  .job
-                  .getTimings(delivery.assignment.batchIndex())
-                  .addComputed(delivery, computed, nowNanos));
+          worker.addSlowdown(delivery.getStage().timings.addComputed(delivery, computed, nowNanos));
         }
       }
     }
@@ -289,17 +357,14 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.sendDirectives();
   }
 
-  /**
-   * Counts again on the attempts of a worker that was silent, and cancels those that lost
-   * meanwhile.
-   */
+  /** Restores the attempts of a worker that was silent, and cancels those that lost meanwhile. */
   private void restoreDeliveries(WorkerSession worker, long nowNanos) {
     worker.isUnresponsive = false;
     for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
       JobSchedule job = delivery.job;
       if (job != null
           && (job.isMissing(delivery.assignment.batchIndex())
-              || delivery.assignment.survivesLosing())) {
+              || delivery.assignment.isInjected())) {
         job.addAttempt(delivery);
       } else if (job != null) {
         dispatcher.cancelDelivery(delivery, nowNanos);
@@ -336,18 +401,25 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       boolean wasAlreadyStaged,
       long nowNanos) {
     int batchIndex = delivery.assignment.batchIndex();
-    job.markStaged(batchIndex, wasAlreadyStaged);
+    delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
+    job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
     job.collectingCount.incrementAndGet();
     job.listener.collectFragment(fragment);
     delivery.worker.stagedBatchCount++;
     if (!wasAlreadyStaged) {
-      job.failures.forgetWorker(delivery.worker);
+      job.failures.addWorkerSuccess(delivery.worker);
       if (!delivery.isAdopted) {
-        job.getTimings(batchIndex).addStaged(delivery, nowNanos);
+        delivery.getStage().timings.addStaged(delivery, nowNanos);
       }
     }
     for (Delivery other : job.getAttempts(batchIndex)) {
-      if (!other.equals(delivery) && !other.assignment.survivesLosing()) {
+      if (!other.equals(delivery) && !other.assignment.isInjected()) {
+        other.worker.faultCount +=
+            delivery.isSpeculative
+                    && other.hasStarted
+                    && other.startedAtNanos - delivery.assignedAtNanos < 0
+                ? 1
+                : 0;
         dispatcher.cancelDelivery(other, nowNanos);
       }
     }
@@ -358,12 +430,24 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     String source = worker == null ? "the coordinator" : "worker " + worker.name;
     counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
     LOGGER.warn(
-        "job={} batch={} failed on {}: {}",
+        "table={} job={} batch={} failed on {}: {}",
+        job.plan.job().table(),
         job.plan.job().jobId(),
         batchIndex,
         source,
         failure.toSingleLine());
-    if (failure.code() != ErrorCode.STORE_UNAVAILABLE
+    if (failure.code() == ErrorCode.DATA_ERROR) {
+      job.listener.failJob(
+          new Failure(
+              failure.code(),
+              String.format(
+                  Locale.ROOT,
+                  "Job '%s' stopped, because batch %d failed on %s: %s",
+                  job.plan.job().jobId(),
+                  batchIndex,
+                  source,
+                  failure.message())));
+    } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
         && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
         && job.failures.addBatchFailure(batchIndex)) {
       job.listener.failJob(

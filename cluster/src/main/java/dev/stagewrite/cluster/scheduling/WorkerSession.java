@@ -3,21 +3,26 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.PlanKey;
-import java.util.ArrayDeque;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A registered worker: what it holds, and the directives that have yet to be sent to it. */
 final class WorkerSession {
   private static final double SLOW_FACTOR = 2.5;
+
+  /** From this {@code faultCount}, a worker gets one delivery at a time until one succeeds. */
+  private static final int SUSPECT_FAULT_COUNT = 3;
+
   final String name;
   final int slotCount;
+  final WorkerVersions versions;
 
   /** Every delivery that has not been reported or cancelled, by assignment id. */
   final Map<Long, Delivery> deliveries = new LinkedHashMap<>();
@@ -27,20 +32,29 @@ final class WorkerSession {
   boolean isDraining;
   long stagedBatchCount;
   long failureCount;
+
+  /**
+   * The batches of any job, since its last success, that failed or hung here and succeeded
+   * elsewhere.
+   */
+  int faultCount;
+
   private final Consumer<CoordinatorMessage> sender;
 
   /** The deliveries that are presumed to occupy a slot. */
-  private final Set<Delivery> computing = new HashSet<>();
+  private final Set<Delivery> computing = new LinkedHashSet<>();
 
-  /** The prefetched deliveries, oldest first. */
-  private final Deque<Delivery> waiting = new ArrayDeque<>();
+  /** The prefetched deliveries, in the order in which they start. */
+  private final List<Delivery> waiting = new ArrayList<>();
 
   private final List<Assignment> unsentAssignments = new ArrayList<>();
   private final List<Long> unsentCancellations = new ArrayList<>();
   private long load;
   private double slowdown = 1;
 
-  WorkerSession(String name, int slotCount, Consumer<CoordinatorMessage> sender) {
+  WorkerSession(
+      String name, int slotCount, WorkerVersions versions, Consumer<CoordinatorMessage> sender) {
+    this.versions = versions;
     this.name = name;
     this.slotCount = slotCount;
     this.sender = sender;
@@ -50,12 +64,21 @@ final class WorkerSession {
     return !isUnresponsive && !isDraining;
   }
 
+  boolean acceptsAssignment() {
+    return isAvailable() && (faultCount < SUSPECT_FAULT_COUNT || computing.isEmpty());
+  }
+
+  /** Returns the pending deliveries for each slot. */
+  double getUtilization() {
+    return (double) (computing.size() + waiting.size()) / slotCount;
+  }
+
   boolean hasIdleSlot() {
-    return isAvailable() && computing.size() < slotCount;
+    return acceptsAssignment() && computing.size() < slotCount;
   }
 
   boolean hasPrefetchCapacity() {
-    return isAvailable() && load < slotCount * Delivery.SLOT_LOAD;
+    return acceptsAssignment() && load < slotCount * Delivery.SLOT_LOAD;
   }
 
   /** Returns when one more attempt would have computed, in median compute times. */
@@ -83,30 +106,49 @@ final class WorkerSession {
     return computing.contains(delivery);
   }
 
+  Stream<Delivery> streamComputing() {
+    return computing.stream();
+  }
+
+  List<Delivery> listWaiting() {
+    return List.copyOf(waiting);
+  }
+
   int countWaiting() {
     return waiting.size();
   }
 
   /** Returns the prefetched delivery that would start last. */
   Delivery getLastWaiting() {
-    return waiting.getLast();
+    return waiting.get(waiting.size() - 1);
   }
 
   /** Adds a delivery that has yet to compute. */
   void addPending(Delivery delivery, long nowNanos) {
     deliveries.put(delivery.assignment.id(), delivery);
-    waiting.add(delivery);
+    int index = waiting.size();
+    while (delivery.assignment.isUrgent()
+        && index > 0
+        && !waiting.get(index - 1).assignment.isUrgent()) {
+      index--;
+    }
+    waiting.add(index, delivery);
     load += delivery.load;
+    if (delivery.job != null) {
+      delivery.job.share.pendingCount++;
+    }
     startWaiting(nowNanos);
   }
 
   /** Frees the slot or the prefetch capacity of a delivery. Idempotent. */
   void releaseSlot(Delivery delivery, long nowNanos) {
-    if (computing.remove(delivery) || waiting.remove(delivery)) {
+    boolean wasComputing = computing.remove(delivery);
+    if (wasComputing || waiting.remove(delivery)) {
       delivery.hasStarted = true;
       load -= delivery.load;
       if (delivery.job != null) {
-        delivery.job.load -= delivery.load;
+        delivery.job.share.pendingCount--;
+        delivery.job.share.computingCount -= wasComputing ? 1 : 0;
       }
       startWaiting(nowNanos);
     }
@@ -118,10 +160,13 @@ final class WorkerSession {
 
   private void startWaiting(long nowNanos) {
     while (computing.size() < slotCount && !waiting.isEmpty()) {
-      Delivery next = waiting.remove();
+      Delivery next = waiting.remove(0);
       next.hasStarted = true;
       next.startedAtNanos = nowNanos;
       computing.add(next);
+      if (next.job != null) {
+        next.job.share.computingCount++;
+      }
     }
   }
 
@@ -142,10 +187,16 @@ final class WorkerSession {
     unsentCancellations.clear();
   }
 
+  private String describeState() {
+    if (!isAvailable()) {
+      return isUnresponsive ? "unresponsive" : "draining";
+    }
+    return faultCount >= SUSPECT_FAULT_COUNT ? "suspect" : isSlow() ? "slow" : "active";
+  }
+
   WorkerStatus getStatus() {
-    String state =
-        isUnresponsive ? "unresponsive" : isDraining ? "draining" : isSlow() ? "slow" : "active";
+
     return new WorkerStatus(
-        name, state, slotCount, deliveries.size(), stagedBatchCount, failureCount);
+        name, describeState(), slotCount, deliveries.size(), stagedBatchCount, failureCount);
   }
 }

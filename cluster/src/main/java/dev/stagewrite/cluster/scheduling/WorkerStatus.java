@@ -3,7 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 /**
  * A worker as its coordinator sees it.
  *
- * @param state active, slow, draining or unresponsive
+ * @param state active, slow, suspect, draining or unresponsive
  * @param attemptCount the attempts that it holds, in any phase
  */
 public record WorkerStatus(

@@ -57,13 +57,13 @@ final class RunnerCache {
       if (job == null) {
         Table table = Table.at(environment, plan.job().table());
         JobState state = new JobStateMachine(table, plan.job().jobId()).readState().state();
-        if (!state.planId().equals(plan.planId())) {
+        if (!state.formatExecutionId().equals(plan.planId())) {
           throw StagewriteException.of(
               ErrorCode.FAILURE,
               "Job '%s' of table %s has planId=%s; expected %s",
               plan.job().jobId(),
               plan.job().table(),
-              state.planId(),
+              state.formatExecutionId(),
               plan.planId());
         }
         job = Job.load(table, plan.job().jobId(), state);

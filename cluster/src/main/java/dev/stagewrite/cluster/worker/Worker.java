@@ -5,11 +5,14 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -233,7 +236,8 @@ public final class Worker
    */
   private synchronized void sendStandbyHeartbeat(Link link) {
     link.sender.accept(
-        new WorkerMessage(activeEpoch, null, List.of(), List.of(), List.of(), isDraining));
+        new WorkerMessage(
+            activeEpoch, null, List.of(), List.of(), List.of(), List.of(), isDraining));
   }
 
   private synchronized Optional<AttemptTask> addTask(Assignment assignment) {
@@ -244,7 +248,11 @@ public final class Worker
     }
     AttemptTask task =
         new AttemptTask(
-            assignment, nextSequenceNumber++, resources, this::addComputed, this::addInputSize);
+            assignment,
+            (assignment.isUrgent() ? Long.MIN_VALUE : 0) + nextSequenceNumber++,
+            resources,
+            this::addComputed,
+            this::addInputSize);
     // A slot is idle until this attempt is fetched, so prefetches must not compete with it.
     if (tasks.size() < resources.settings().slotCount()) {
       task.reserveFetchShare();
@@ -326,6 +334,7 @@ public final class Worker
                 List.copyOf(unsentInputSizes),
                 List.copyOf(unsentComputed),
                 List.copyOf(unsentReports.values()),
+                List.of(),
                 isDraining);
         needsRegistration = false;
         unsentInputSizes.clear();
@@ -343,7 +352,11 @@ public final class Worker
         .values()
         .forEach(task -> (task.hasReleasedSlot() ? uploading : pending).add(task.getAssignment()));
     return new WorkerMessage.Registration(
-        resources.settings().name(), resources.settings().slotCount(), pending, uploading);
+        resources.settings().name(),
+        resources.settings().slotCount(),
+        pending,
+        uploading,
+        new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS));
   }
 
   /** The connection to one coordinator. */

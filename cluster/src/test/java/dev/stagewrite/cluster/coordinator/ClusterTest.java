@@ -8,6 +8,8 @@ import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.core.ErrorCode;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs real jobs on coordinators and workers of this process. */
 class ClusterTest {
@@ -113,6 +117,9 @@ class ClusterTest {
     cluster.disconnectWorker(worker);
     isCutOff.set(true);
     waitUntil(second::isActive);
+    waitUntil(() -> first.getRole() == Coordinator.Role.DISCONNECTED);
+    assertThatThrownBy(() -> first.awaitProgress(submission.toKey()))
+        .isInstanceOf(NotActiveException.class);
     Set<String> rewrittenIndexes = ConcurrentHashMap.newKeySet();
     Job job = Job.load(cluster.getTable("result"), "job");
     List<String> stagedIndexes =
@@ -151,6 +158,26 @@ class ClusterTest {
     cluster.assertAllRowsOnce("result", 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesClientThatReachesOnlyTheStandby(boolean reachesActiveCoordinator) {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    if (!reachesActiveCoordinator) {
+      cluster.closePort(first);
+    }
+    CoordinatorClient client =
+        new CoordinatorClient(
+            new ClusterAccess(List.of(cluster.getEndpoints().get(1)), ClusterFixture.TOKEN, null));
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+
+    client.submitJob(submission);
+    cluster.startWorker(1);
+
+    assertThat(client.followJob(submission.toKey(), progress -> {}).rowCount()).isEqualTo(30);
+    assertThat(second.isActive()).isEqualTo(!reachesActiveCoordinator);
+  }
+
   @Test
   void storeOutageDoesNotMoveTheLease() {
     AtomicInteger remainingFailureCount = new AtomicInteger();
@@ -164,7 +191,9 @@ class ClusterTest {
     Coordinator second = cluster.startCoordinator("_cluster", outage);
     remainingFailureCount.set(20);
     waitUntil(() -> remainingFailureCount.get() < -3);
-    assertThat(List.of(first.isActive(), second.isActive())).containsExactly(true, false);
+    waitUntil(first::isActive);
+    assertThat(first.getStatus().epoch()).isEqualTo(1);
+    assertThat(second.isActive()).isFalse();
   }
 
   @Test
@@ -388,6 +417,7 @@ class ClusterTest {
   @Test
   void overtakesDelayedAttempt() {
     cluster.startCoordinator();
+    cluster.startWorker(2);
     Worker worker = cluster.startWorker(2);
     JobProgress progress =
         startJob(

@@ -1,15 +1,20 @@
 package dev.stagewrite.cluster.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,11 +39,15 @@ class LeaderLeaseTest {
       this.orphanedWorkerCount = orphanedWorkerCount;
       lease =
           new LeaderLease(
-              Environment.of(new LocalObjectStore()), Location.of(directory), name, this);
+              new CoordinatorSettings(
+                  new LocalObjectStore(), Location.of(directory), name, JobLimits.NONE),
+              name,
+              System::nanoTime,
+              this);
     }
 
     @Override
-    public void startTerm(long epoch, List<JobEntry> jobs) {
+    public void startTerm(long epoch, JobRegistry registry) {
       startedTerms.add(name);
     }
 
@@ -46,8 +55,8 @@ class LeaderLeaseTest {
     public void endTerm() {}
 
     @Override
-    public List<JobEntry> getJobEntries() {
-      return List.of();
+    public JobRegistry getRegistry() {
+      return JobRegistry.EMPTY;
     }
 
     @Override
@@ -62,6 +71,32 @@ class LeaderLeaseTest {
 
     @Override
     public void observeJobs(List<JobEntry> jobs) {}
+  }
+
+  @Test
+  void convertsRegistryOfFormatVersion1() {
+    String content =
+        """
+        {"formatVersion":1,"value":{"epoch":1,"revision":9,"holderName":"first","timeoutMillis":2500,
+         "jobs":[{"key":{"table":"s3://warehouse/table","jobId":"job"},"optionsHash":"hash",
+         "shouldCommit":true,"dispatchLimit":7,
+         "faults":{"replayFraction":0,"zombieCount":0,"delayFraction":0,"delayMillis":0}}]}}
+        """;
+
+    assertThat(
+            ClusterRecord.FORMAT.decodeRecord(content.getBytes(UTF_8), "lease").registry().jobs())
+        .containsExactly(
+            new JobEntry(
+                new JobKey(Location.parse("s3://warehouse/table"), "job"),
+                "hash",
+                true,
+                InjectedFaults.NONE,
+                0,
+                JobLimits.NONE,
+                0,
+                Map.of(0, 7),
+                0,
+                0));
   }
 
   @ParameterizedTest

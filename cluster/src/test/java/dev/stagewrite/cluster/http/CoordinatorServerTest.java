@@ -87,15 +87,15 @@ class CoordinatorServerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "GET,/_admin/health,401,200",
-    "GET,/_admin/metrics,401,200",
-    "GET,/,401,200",
-    "GET,/status.json,401,200",
+    "GET,/_admin/health,200,200",
+    "GET,/_admin/metrics,200,200",
+    "GET,/,200,200",
+    "GET,/status.json,200,200",
     "GET,/v1/config,200,200",
     "POST,/api/v1/submit,401,400",
-    "GET,/v1/../status.json,401,200",
+    "GET,/v1/../status.json,200,200",
     "DELETE,/v1/namespaces/default/tables/result,403,403",
-    "GET,/history.json?table=ftp://x,401,400"
+    "GET,/history.json?table=ftp://x,400,400"
   })
   void requiresTheCredentialOfEachPath(
       String method, String path, int statusWithReadToken, int statusWithToken) throws Exception {
@@ -103,6 +103,16 @@ class CoordinatorServerTest {
     assertThat(sendRequest(method, path, "wrong").statusCode()).isEqualTo(401);
     assertThat(sendRequest(method, path, READ_TOKEN).statusCode()).isEqualTo(statusWithReadToken);
     assertThat(sendRequest(method, path, TOKEN).statusCode()).isEqualTo(statusWithToken);
+  }
+
+  @Test
+  void omitsTokensFromTextForms() {
+    assertThat(
+            new ServerSettings("host", 1, TOKEN, READ_TOKEN, null, null)
+                + " "
+                + new ClusterAccess(List.of(), TOKEN, null))
+        .contains("host")
+        .doesNotContain(TOKEN, READ_TOKEN);
   }
 
   @Test

@@ -10,8 +10,10 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.Test;
 /** Drives the scheduler with scripted workers and a manual clock. */
 class SchedulerTest {
   private static final long EPOCH = 7;
+  private static final WorkerVersions VERSIONS =
+      new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, Set.of());
   private final AtomicLong clock = new AtomicLong();
   private final Scheduler scheduler =
       new Scheduler(EPOCH, clock::get, new EventCounters(), key -> {});
@@ -42,6 +47,10 @@ class SchedulerTest {
     boolean isSilent;
 
     FakeWorker(int slotCount, Assignment... adopted) {
+      this(slotCount, VERSIONS, adopted);
+    }
+
+    FakeWorker(int slotCount, WorkerVersions versions, Assignment... adopted) {
       held.addAll(List.of(adopted));
       connection =
           scheduler.acceptConnection(
@@ -53,7 +62,8 @@ class SchedulerTest {
           new WorkerMessage(
               EPOCH,
               new WorkerMessage.Registration(
-                  "worker-" + workers.size(), slotCount, List.of(adopted), List.of()),
+                  "worker-" + workers.size(), slotCount, List.of(adopted), List.of(), versions),
+              List.of(),
               List.of(),
               List.of(),
               List.of(),
@@ -86,7 +96,7 @@ class SchedulerTest {
 
     void sendEvents(List<WorkerMessage.Computed> computed, List<WorkerMessage.Report> reports) {
       connection.receiveMessage(
-          new WorkerMessage(EPOCH, null, List.of(), computed, reports, false));
+          new WorkerMessage(EPOCH, null, List.of(), computed, reports, List.of(), false));
     }
 
     List<Integer> getIndexes() {
@@ -98,18 +108,22 @@ class SchedulerTest {
     return new PlanKey(new JobKey(Location.parse("s3://warehouse/table"), jobId), "plan");
   }
 
-  private JobSchedule addJob(
-      String jobId, int batchCount, int intermediateBatchCount, InjectedFaults faults) {
-    BitSet missingIndexes = new BitSet();
-    missingIndexes.set(0, batchCount);
+  private void openStage(JobSchedule job, int stageIndex, int firstBatchIndex, int batchCount) {
+    BitSet missingOffsets = new BitSet();
+    missingOffsets.set(0, batchCount);
+    scheduler.openStages(
+        job,
+        List.of(
+            new OpenedStage(
+                stageIndex, firstBatchIndex, true, missingOffsets, null, BatchInputs.NONE)));
+  }
+
+  private JobSchedule addJob(String jobId, int batchCount, int priority, InjectedFaults faults) {
     AtomicReference<JobSchedule> added = new AtomicReference<>();
     JobSchedule job =
         new JobSchedule(
             createPlanKey(jobId),
-            BatchInputs.NONE,
-            missingIndexes,
-            intermediateBatchCount,
-            -1,
+            priority,
             faults,
             new JobListener() {
               @Override
@@ -121,12 +135,18 @@ class SchedulerTest {
               }
 
               @Override
+              public boolean canRunOn(WorkerVersions versions) {
+                return versions.equals(VERSIONS);
+              }
+
+              @Override
               public void failJob(Failure failure) {
                 jobFailures.add(failure);
               }
             });
     added.set(job);
     scheduler.addJob(job);
+    openStage(job, 0, 0, batchCount);
     return job;
   }
 
@@ -168,6 +188,7 @@ class SchedulerTest {
                 new WorkerMessage.InputSize(worker.held.get(1).id(), 160_000_000)),
             List.of(new WorkerMessage.Computed(firstId, 40_000_000, 100_000_000, 0)),
             List.of(),
+            List.of(),
             false));
     assertThat(worker.getIndexes()).containsExactly(0, 1, 2);
   }
@@ -183,13 +204,38 @@ class SchedulerTest {
   }
 
   @Test
-  void startsReducersOnlyAfterEveryMapBatchIsStaged() {
-    FakeWorker worker = new FakeWorker(4);
-    addJob("job", 4, 2, InjectedFaults.NONE);
-    worker.stageOldest(10);
-    assertThat(worker.getIndexes()).containsExactly(1);
-    worker.stageOldest(10);
-    assertThat(worker.getIndexes()).containsExactly(2, 3);
+  void spreadsOpenedStageOverLeastLoadedWorkersWithoutWaitingForTick() {
+    IntStream.range(0, 4).forEach(unused -> new FakeWorker(8));
+    JobSchedule job = addJob(2);
+
+    openStage(job, 1, 50_000_000, 2);
+
+    assertThat(workers)
+        .extracting(FakeWorker::getIndexes)
+        .containsExactly(List.of(0), List.of(1), List.of(50_000_000), List.of(50_000_001));
+  }
+
+  @Test
+  void assignsNothingToWorkerWithOtherVersions() {
+    FakeWorker outdated = new FakeWorker(4, WorkerVersions.UNREPORTED);
+    JobSchedule job = addJob(2);
+    assertThat(scheduler.lacksCompatibleWorker(job)).isTrue();
+
+    FakeWorker current = new FakeWorker(1);
+    advanceClock(100_000);
+
+    assertThat(outdated.held).isEmpty();
+    assertThat(current.getIndexes()).containsExactly(0, 1);
+  }
+
+  @Test
+  void failsJobAtFirstDataError() {
+    FakeWorker worker = new FakeWorker(1);
+    addJob(1);
+
+    worker.failOldest(ErrorCode.DATA_ERROR);
+
+    assertThat(jobFailures).extracting(Failure::code).containsExactly(ErrorCode.DATA_ERROR);
   }
 
   @Test
@@ -216,7 +262,7 @@ class SchedulerTest {
     assertThat(fast.held).isEmpty();
     advanceClock(400);
     assertThat(fast.getIndexes()).containsExactly(0);
-    assertThat(scheduler.getJobStatus(job).stragglers())
+    assertThat(scheduler.getJobStatus(job, "").stragglers())
         .extracting(ScheduleStatus.Straggler::workerName)
         .containsExactly("worker-0");
     fast.stageOldest(1000);
@@ -272,8 +318,9 @@ class SchedulerTest {
   @Test
   void doesNotCompareReducersWithMapBatches() {
     FakeWorker worker = new FakeWorker(4);
-    JobSchedule job = addJob("job", 2, 1, InjectedFaults.NONE);
+    JobSchedule job = addJob(1);
     worker.stageOldest(10);
+    openStage(job, 1, 1, 1);
     advanceClock(2000);
     assertThat(worker.getIndexes()).containsExactly(1);
     assertThat(scheduler.getReplayCounts(job)).isEmpty();
@@ -391,7 +438,9 @@ class SchedulerTest {
   void adoptsAttemptsThatPredecessorAssigned() {
     FakeWorker worker =
         new FakeWorker(
-            4, new Assignment(1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0, null));
+            4,
+            new Assignment(
+                1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0, null, false));
     addJob(3);
     assertThat(worker.getIndexes()).containsExactly(1, 0, 2);
     worker.stageOldest(10);
@@ -421,7 +470,7 @@ class SchedulerTest {
   @Test
   void collectsEveryBatchOnceUnderRandomWorkerFaults() {
     Random random = new Random(1);
-    addJob("job", 3000, 500, new InjectedFaults(0.04, 0, 0, 0));
+    openStage(addJob("job", 500, 0, new InjectedFaults(0.04, 0, 0, 0)), 1, 10_000, 2500);
     IntStream.range(0, 8).forEach(unused -> new FakeWorker(2));
     for (int step = 0; step < 100_000 && collectedIndexes.size() < 3000; step++) {
       FakeWorker worker = workers.get(random.nextInt(workers.size()));
@@ -443,6 +492,5 @@ class SchedulerTest {
       }
     }
     assertThat(collectedIndexes).hasSize(3000).doesNotHaveDuplicates();
-    assertThat(collectedIndexes.subList(0, 500)).allMatch(index -> index < 500);
   }
 }

@@ -7,6 +7,7 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
 import java.util.ArrayList;
@@ -59,13 +60,10 @@ final class SimulatedWorkers {
     batchSizes = inputSizes;
     BitSet missingIndexes = new BitSet();
     missingIndexes.set(0, batchSizes.size());
-    scheduler.addJob(
+    JobSchedule job =
         new JobSchedule(
             new PlanKey(new JobKey(Location.parse("s3://warehouse/table"), "job"), "plan"),
-            BatchInputs.NONE,
-            missingIndexes,
             0,
-            -1,
             InjectedFaults.NONE,
             new JobListener() {
               @Override
@@ -74,10 +72,18 @@ final class SimulatedWorkers {
               }
 
               @Override
+              public boolean canRunOn(WorkerVersions versions) {
+                return true;
+              }
+
+              @Override
               public void failJob(Failure failure) {
                 throw failure.toException();
               }
-            }));
+            });
+    scheduler.addJob(job);
+    scheduler.openStages(
+        job, List.of(new OpenedStage(0, 0, true, missingIndexes, null, BatchInputs.NONE)));
     while (stagedBatchCount < batchSizes.size()) {
       nowNanos += STEP_NANOS;
       long transferCount =
@@ -141,7 +147,9 @@ final class SimulatedWorkers {
       connection.receiveMessage(
           new WorkerMessage(
               EPOCH,
-              new WorkerMessage.Registration("worker-" + workers.size(), 1, List.of(), List.of()),
+              new WorkerMessage.Registration(
+                  "worker-" + workers.size(), 1, List.of(), List.of(), WorkerVersions.UNREPORTED),
+              List.of(),
               List.of(),
               List.of(),
               List.of(),
@@ -174,7 +182,7 @@ final class SimulatedWorkers {
       }
       attempts.removeIf(attempt -> attempt.phase == Phase.ENDED);
       connection.receiveMessage(
-          new WorkerMessage(EPOCH, null, inputSizes, computed, reports, false));
+          new WorkerMessage(EPOCH, null, inputSizes, computed, reports, List.of(), false));
     }
 
     private void advanceAttempt(SimulatedAttempt attempt, double transferredBytes) {

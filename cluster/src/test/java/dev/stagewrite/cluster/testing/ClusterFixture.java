@@ -2,8 +2,10 @@ package dev.stagewrite.cluster.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
@@ -22,6 +24,9 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +62,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final List<URI> endpoints = new ArrayList<>();
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
+  private final Map<Coordinator, CoordinatorServer> coordinatorServers = new HashMap<>();
   private ServerSettings serverSettings =
       new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
 
@@ -104,14 +110,28 @@ public final class ClusterFixture implements AutoCloseable {
   }
 
   public Coordinator startCoordinator(String stateName, RequestHook hook) {
+    int port = findFreePort();
     Coordinator coordinator =
         new Coordinator(
             createEnvironment(hook),
-            getWarehouse().resolve(stateName),
-            "coordinator-" + endpoints.size());
+            new CoordinatorSettings(
+                createEnvironment(hook).store(),
+                getWarehouse().resolve(stateName),
+                "127.0.0.1:" + port,
+                JobLimits.NONE));
     CoordinatorServer server =
         new CoordinatorServer(
-            coordinator, new TableCatalog(environment, getWarehouse()), serverSettings);
+            coordinator,
+            new TableCatalog(environment, getWarehouse()),
+            new ServerSettings(
+                "127.0.0.1",
+                port,
+                TOKEN,
+                READ_TOKEN,
+                serverSettings.certificate(),
+                serverSettings.privateKey()),
+            serverSettings.certificate());
+    coordinatorServers.put(coordinator, server);
     resources.push(server);
     resources.push(coordinator);
     endpoints.add(
@@ -126,6 +146,21 @@ public final class ClusterFixture implements AutoCloseable {
                 && (coordinator.isActive()
                     || !coordinator.getActiveName().equals(coordinator.getStatus().name())));
     return coordinator;
+  }
+
+  private static int findFreePort() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Closes a coordinator's port, while it still reaches the store. */
+  public void closePort(Coordinator coordinator) {
+    CoordinatorServer server = coordinatorServers.remove(coordinator);
+    resources.remove(server);
+    server.close();
   }
 
   public Worker startWorker(int slotCount) {

@@ -8,12 +8,12 @@ public final class EngineVersion {
   public static final String CURRENT = "v2.0.1";
 
   /** The versions that return the hash in {@code EngineVersionTest}. */
-  private static final Set<String> VERSIONS_WITH_EQUAL_HASHES = Set.of("v2.0.0", CURRENT);
+  public static final Set<String> COMPATIBLE_VERSIONS = Set.of("v2.0.0", CURRENT);
 
   private EngineVersion() {}
 
   /** Returns whether batches of a job that was planned with {@code version} can run here. */
   public static boolean isCompatible(String version) {
-    return VERSIONS_WITH_EQUAL_HASHES.contains(version);
+    return COMPATIBLE_VERSIONS.contains(version);
   }
 }

@@ -1,0 +1,53 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.QueryJobOpener;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.QueryExplanation;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** What a coordinator needs from the producer of its jobs. Thread-safe. */
+interface JobBackend extends AutoCloseable {
+
+  /** The producer's view of the query stages of one plan and its generations. */
+  interface StageGraph {
+    /** Takes the record of a batch. It sends no request. */
+    void addFragment(Fragment fragment);
+
+    /** Creates the record of each undecided stage whose dependencies are complete (rule 12). */
+    void resolveStages(IntPredicate isStageComplete);
+
+    String describeStage(int stageIndex);
+
+    /** Returns false if the exchange data of a stage has a single copy. */
+    boolean isReplicated(int stageIndex);
+
+    /** Returns the DuckDB version that the batches need (rule 17), if they need one. */
+    Optional<String> findEngineVersion();
+  }
+
+  /** Plans, resumes or restarts a job for a cluster of {@code slotCount} slots. */
+  QueryJobOpener.Result openJob(JobSubmission submission, int slotCount);
+
+  QueryExplanation explainQuery(QueryRequest request, int slotCount);
+
+  StageGraph loadGraph(Job job);
+
+  /** Throws if the staged result fails a check. */
+  void checkStagedResult(Job job, Committer committer);
+
+  /** Checks the staged result, and publishes it. */
+  default void commitJob(Job job, Committer committer, Consumer<CommitResult> onVisible) {
+    checkStagedResult(job, committer);
+    committer.commitJob(job.getPlan().baseVersion(), onVisible);
+  }
+
+  @Override
+  void close();
+}

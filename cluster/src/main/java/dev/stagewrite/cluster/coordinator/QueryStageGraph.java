@@ -1,0 +1,44 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.adaptive.StageResolver;
+import dev.stagewrite.query.plan.QueryPlan;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** The query stages of a SQL job. */
+final class QueryStageGraph implements JobBackend.StageGraph {
+  private final QueryPlan plan;
+  private final StageResolver resolver;
+
+  QueryStageGraph(Job job) {
+    this.plan = QueryPlan.of(job);
+    this.resolver = new StageResolver(job);
+  }
+
+  @Override
+  public void addFragment(Fragment fragment) {
+    resolver.addFragment(fragment);
+  }
+
+  @Override
+  public void resolveStages(IntPredicate isStageComplete) {
+    resolver.resolveStages(isStageComplete);
+  }
+
+  @Override
+  public String describeStage(int stageIndex) {
+    return plan.stages().get(stageIndex).description();
+  }
+
+  @Override
+  public boolean isReplicated(int stageIndex) {
+    return true;
+  }
+
+  @Override
+  public Optional<String> findEngineVersion() {
+    return Optional.ofNullable(plan.engineVersion());
+  }
+}

@@ -1,0 +1,275 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.scheduling.JobListener;
+import dev.stagewrite.cluster.scheduling.JobSchedule;
+import dev.stagewrite.cluster.scheduling.OpenedStage;
+import dev.stagewrite.cluster.scheduling.ScheduleStatus;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.ExchangeReleaser;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.Stage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Collects the records of one plan and its generations, and opens each query stage once its
+ * dependencies are complete. It holds the job's large structures. Thread-safe.
+ */
+final class StageTracker implements JobListener {
+  final Job job;
+  final Committer committer;
+
+  private final TermContext context;
+  private final JobEntry entry;
+  private final boolean isNew;
+  private final Owner owner;
+  private final JobBackend.StageGraph graph;
+  private final JobSchedule schedule;
+  private final ExchangeReleaser releaser;
+  private final OutageRetries retries;
+  private final Set<Integer> openedStages = ConcurrentHashMap.newKeySet();
+  private final AtomicLong exchangeSizeBytes;
+  private volatile long lastReportNanos;
+
+  /** The job's state machine. It ignores the events of a tracker that it no longer uses. */
+  interface Owner {
+    boolean isUsing(StageTracker tracker);
+
+    /** Called, possibly more than once, when every batch has a record. It may block. */
+    void finishJob(StageTracker tracker);
+
+    /** It may block. */
+    void failJob(StageTracker tracker, Failure failure);
+  }
+
+  /** Reads what is staged, unless the job {@code isNew}. */
+  StageTracker(TermContext context, JobEntry entry, Job job, boolean isNew, Owner owner) {
+    this.context = context;
+    this.entry = entry;
+    this.job = job;
+    this.isNew = isNew;
+    this.owner = owner;
+    this.lastReportNanos = context.tasks().getNanos();
+    this.graph = context.backend().loadGraph(job);
+    this.committer = new Committer(job);
+    this.schedule =
+        new JobSchedule(
+            new PlanKey(entry.key(), job.getExecutionId()), entry.priority(), entry.faults(), this);
+    this.releaser = new ExchangeReleaser(job, graph::isReplicated);
+    this.retries =
+        new OutageRetries(
+            context.tasks(),
+            entry.key(),
+            () -> !owner.isUsing(this),
+            failure -> owner.failJob(this, failure));
+    this.exchangeSizeBytes = new AtomicLong(entry.exchangeSizeBytes());
+    if (!isNew) {
+      committer.recoverStartedRanges();
+    }
+  }
+
+  /** Adds the job to the scheduler; {@link #advanceStages} then gives it batches. */
+  void addSchedule() {
+    context.scheduler().addJob(schedule);
+  }
+
+  /** Cancels the job's attempts. The injected faults of a job that {@code isStaged} continue. */
+  void removeSchedule(boolean isStaged) {
+    context.scheduler().removeJob(schedule, isStaged);
+  }
+
+  /** Runs an idempotent step of this tracker's job, whose failure fails the job. */
+  void runStep(Runnable step) {
+    retries.runStep(step);
+  }
+
+  /** Decides and opens the stages that can run, or finishes the job, in the calling thread. */
+  void advanceStages() {
+    runStep(
+        () -> {
+          if (!committer.isComplete()) {
+            openRunnableStages();
+          }
+          if (committer.isComplete()) {
+            owner.finishJob(this);
+          }
+        });
+  }
+
+  private synchronized void openRunnableStages() {
+    graph.resolveStages(committer::isStageComplete);
+    BitSet missingIndexes = committer.getMissingIndexes();
+    List<OpenedStage> opened = new ArrayList<>();
+    for (int index = 0; index < job.getPlan().stages().size(); index++) {
+      Stage stage = job.getPlan().stages().get(index);
+      OptionalInt batchCount = job.getKnownBatchCount(index);
+      // A stage of no batches is complete at once, but its dependents may read its sources.
+      if (batchCount.isPresent()
+          && stage.dependencies().stream()
+              .allMatch(
+                  dependency ->
+                      openedStages.contains(dependency) && committer.isStageComplete(dependency))
+          && openedStages.add(index)) {
+        opened.add(
+            new OpenedStage(
+                index,
+                stage.firstBatchIndex(),
+                stage.isPublished(),
+                missingIndexes.get(
+                    stage.firstBatchIndex(), stage.firstBatchIndex() + batchCount.getAsInt()),
+                isNew ? null : entry.dispatchedCounts().getOrDefault(index, 0),
+                BatchInputCache.of(job, index)));
+      }
+    }
+    context.scheduler().openStages(schedule, opened);
+  }
+
+  /** Deletes the exchange data that no batch needs any more (rule 15). */
+  void releaseExchangeData() {
+    releaser.releaseStages(committer::isStageComplete);
+  }
+
+  /** Deletes the exchange data of the generations that {@code laterState} has replaced. */
+  void releaseReplacedStages(JobState laterState) {
+    releaser.releaseReplacedStages(laterState);
+  }
+
+  @Override
+  public boolean canRunOn(WorkerVersions versions) {
+    return job.canRunOn(versions.formatVersions())
+        && graph.findEngineVersion().map(versions.engineVersions()::contains).orElse(true);
+  }
+
+  @Override
+  public void failJob(Failure failure) {
+    context.runAsync(() -> owner.failJob(this, failure));
+  }
+
+  @Override
+  public void collectFragment(Fragment fragment) {
+    lastReportNanos = context.tasks().getNanos();
+    context.encoders().execute(() -> runCollectionStep(fragment, this::registerFragment));
+  }
+
+  private void registerFragment(Fragment fragment) {
+    job.checkFragment(fragment, index -> null);
+    graph.addFragment(fragment);
+    if (!job.getPlan().isPublished(fragment.batchIndex())) {
+      exchangeSizeBytes.addAndGet(fragment.sumSizeBytes());
+    }
+    committer.registerFragment(fragment);
+    if (committer.isStageComplete(job.getPlan().getStageIndex(fragment.batchIndex()))) {
+      context.runAsync(this::advanceStages);
+    }
+    context.collectors().execute(() -> runCollectionStep(fragment, this::checkFiles));
+  }
+
+  private void checkFiles(Fragment fragment) {
+    if (owner.isUsing(this)) {
+      committer.checkFiles(fragment);
+    }
+    context.counters().incrementCount(EventCounters.Event.STAGED_BATCHES);
+    context.counters().addCount(EventCounters.Event.STAGED_ROWS, fragment.sumRowCounts());
+    context.counters().addCount(EventCounters.Event.STAGED_BYTES, fragment.sumSizeBytes());
+    context.scheduler().finishCollection(schedule, fragment.batchIndex(), null);
+  }
+
+  /** If {@code step} fails, the batch is delivered again. */
+  private void runCollectionStep(Fragment fragment, Consumer<Fragment> step) {
+    try {
+      step.accept(fragment);
+    } catch (RuntimeException | Error e) {
+      context.scheduler().finishCollection(schedule, fragment.batchIndex(), Failure.of(e));
+    }
+  }
+
+  long getLastReportNanos() {
+    return lastReportNanos;
+  }
+
+  /** Returns the bytes of data files and exchange data, including those of running attempts. */
+  long sumOutputBytes() {
+    return committer.getStagedTotals().sizeBytes()
+        + exchangeSizeBytes.get()
+        + context.scheduler().sumUnfinishedOutputBytes(schedule);
+  }
+
+  /** Returns {@code current} with what a successor should know of this tracker's progress. */
+  JobEntry updateEntry(JobEntry current) {
+    Map<Integer, Integer> counts = new TreeMap<>(entry.dispatchedCounts());
+    context
+        .scheduler()
+        .getDispatchedCounts(schedule)
+        .forEach((stageIndex, count) -> counts.merge(stageIndex, count, Math::max));
+    return current.withProgress(counts, exchangeSizeBytes.get());
+  }
+
+  JobProgress getProgress(JobProgress.Phase phase) {
+    // Read first: a stage that is decided between these two reads would have no missing batch.
+    List<OptionalInt> batchCounts =
+        IntStream.range(0, job.getPlan().stages().size())
+            .mapToObj(job::getKnownBatchCount)
+            .toList();
+    BitSet missingIndexes = committer.getMissingIndexes();
+    List<StageProgress> stages =
+        IntStream.range(0, batchCounts.size())
+            .mapToObj(index -> getStageProgress(index, batchCounts.get(index), missingIndexes))
+            .toList();
+    return JobProgress.ofStaged(
+            entry.key(),
+            phase,
+            stages,
+            committer.getStagedTotals(),
+            context.scheduler().getReplayCounts(schedule))
+        .withWarnings(
+            phase == JobProgress.Phase.RUNNING
+                    && context.scheduler().lacksCompatibleWorker(schedule)
+                ? List.of(
+                    "No registered worker supports this job's record formats and engine version. It waits for a worker of the release that planned it")
+                : List.of());
+  }
+
+  private StageProgress getStageProgress(int index, OptionalInt batchCount, BitSet missingIndexes) {
+    Stage stage = job.getPlan().stages().get(index);
+    int missingCount =
+        missingIndexes
+            .get(stage.firstBatchIndex(), stage.firstBatchIndex() + batchCount.orElse(0))
+            .cardinality();
+    StageProgress.Status status =
+        batchCount.isPresent() && missingCount == 0
+            ? StageProgress.Status.FINISHED
+            : openedStages.contains(index)
+                ? StageProgress.Status.RUNNING
+                : StageProgress.Status.WAITING;
+    return new StageProgress(
+        index,
+        graph.describeStage(index),
+        stage.dependencies(),
+        status,
+        batchCount.isPresent() ? batchCount.getAsInt() : null,
+        batchCount.orElse(0) - missingCount);
+  }
+
+  ScheduleStatus getScheduleStatus() {
+    return context
+        .scheduler()
+        .getJobStatus(schedule, Committer.formatIndexes(committer.getMissingIndexes()));
+  }
+}

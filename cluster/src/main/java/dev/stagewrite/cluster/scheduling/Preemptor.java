@@ -1,0 +1,112 @@
+package dev.stagewrite.cluster.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Cancels attempts of jobs above their share, for jobs that do not get theirs by waiting. */
+final class Preemptor {
+  /** Between equal priorities: how long a job waits, and how long its victim has run. */
+  private static final long STARVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAXIMUM_EVICTION_COUNT = 10;
+
+  private final Dispatcher dispatcher;
+  private final EventCounters counters;
+
+  Preemptor(Dispatcher dispatcher, EventCounters counters) {
+    this.dispatcher = dispatcher;
+    this.counters = counters;
+  }
+
+  /** Call it after dispatch. {@code elapsedNanos} is the time since the previous call. */
+  void preemptForStarvedJobs(long nowNanos, long elapsedNanos) {
+    for (JobSchedule job : List.copyOf(dispatcher.jobs)) {
+      if (!isStarved(job)) {
+        job.share.starvedNanos = 0;
+        continue;
+      }
+      job.share.starvedNanos += elapsedNanos;
+      // With more jobs than slots, each eviction quadruples the wait, so that long batches finish.
+      boolean hasTimedOut =
+          job.share.starvedNanos >= STARVATION_TIMEOUT_NANOS << (2 * job.share.evictionCount);
+      if (hasTimedOut
+          || dispatcher.jobs.stream().anyMatch(other -> other.priority < job.priority)) {
+        for (Delivery victim : listCandidates(job, hasTimedOut, nowNanos)) {
+          SlotShare victimShare = requireNonNull(victim.job).share;
+          if (isStarved(job) && victimShare.computingCount > victimShare.slotCount) {
+            preemptDelivery(job, victim, nowNanos);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isStarved(JobSchedule job) {
+    return job.share.computingCount
+        < Math.min(
+            job.share.getGuaranteedSlotCount(), job.share.pendingCount + job.countAssignable());
+  }
+
+  /** Returns the lowest priority first, and within it the attempts that lose the least work. */
+  private List<Delivery> listCandidates(JobSchedule job, boolean hasTimedOut, long nowNanos) {
+    return dispatcher.workers.stream()
+        .filter(job::canRepeatOn)
+        .flatMap(WorkerSession::streamComputing)
+        .filter(
+            delivery ->
+                delivery.job != null
+                    && !delivery.job.equals(job)
+                    && dispatcher.jobs.contains(delivery.job)
+                    && (delivery.job.priority < job.priority
+                        || (delivery.job.priority == job.priority
+                            && hasTimedOut
+                            && nowNanos - delivery.startedAtNanos >= STARVATION_TIMEOUT_NANOS)))
+        .sorted(
+            Comparator.<Delivery>comparingInt(delivery -> requireNonNull(delivery.job).priority)
+                .thenComparingLong(delivery -> nowNanos - delivery.startedAtNanos))
+        .toList();
+  }
+
+  private void preemptDelivery(JobSchedule job, Delivery victim, long nowNanos) {
+    WorkerSession worker = victim.worker;
+    if (!queueDelivery(job, worker, nowNanos)) {
+      return;
+    }
+    JobSchedule victimJob = requireNonNull(victim.job);
+    if (victimJob.share.computingCount == 1 && victimJob.priority == job.priority) {
+      victimJob.share.evictionCount =
+          Math.min(MAXIMUM_EVICTION_COUNT, victimJob.share.evictionCount + 1);
+    }
+    victimJob.share.preemptedBy = job;
+    job.share.preemptedBy = null;
+    job.share.hasPreempted = true;
+    // Any prefetched batch of another job could take the slot first.
+    for (Delivery waiting : worker.listWaiting()) {
+      if (waiting.job != null && !waiting.job.equals(job) && waiting.job.priority <= job.priority) {
+        dispatcher.cancelDelivery(waiting, nowNanos);
+      }
+    }
+    dispatcher.cancelDelivery(victim, nowNanos);
+    counters.incrementCount(EventCounters.Event.PREEMPTED_ATTEMPTS);
+  }
+
+  /** Makes a delivery of {@code job} wait on {@code worker}, and returns whether it could. */
+  private boolean queueDelivery(JobSchedule job, WorkerSession worker, long nowNanos) {
+    if (worker.listWaiting().stream().anyMatch(delivery -> job.equals(delivery.job))
+        || dispatcher.assignBatch(job, worker, nowNanos)) {
+      return worker.countWaiting() > 0;
+    }
+    Optional<Delivery> waiting =
+        job.attemptsByIndex.values().stream()
+            .flatMap(List::stream)
+            .filter(
+                delivery -> !delivery.hasStarted && job.isMissing(delivery.assignment.batchIndex()))
+            .findFirst();
+    waiting.ifPresent(delivery -> dispatcher.moveDelivery(job, delivery, worker, nowNanos));
+    return waiting.isPresent();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.stagewrite.cluster.scheduling;
+
+import org.jspecify.annotations.Nullable;
+
+/** The slots that one job uses, and those that {@link SlotAllocator} grants to it. */
+final class SlotShare {
+  /** The job's deliveries that have yet to release a slot. */
+  int pendingCount;
+
+  /** Those of them that are presumed to occupy one. */
+  int computingCount;
+
+  /** The job's max-min fair share of the cluster's slots. */
+  double slotCount;
+
+  /** Whether other jobs have a share too. Otherwise {@code pendingLimit} does not apply. */
+  boolean isContended;
+
+  long pendingLimit;
+
+  /** The timings of the stage of the latest assignment. */
+  BatchTimings timings = new BatchTimings();
+
+  /** The recent maximum of the slots that the job could use, and when it was last reached. */
+  int peakDemand;
+
+  long peakDemandAtNanos;
+
+  /** How long the job has continuously had less than its share. */
+  long starvedNanos;
+
+  /** How often a job of equal priority has preempted its only attempt. */
+  int evictionCount;
+
+  boolean hasPreempted;
+
+  /** The scheduled job that last preempted it. */
+  @Nullable JobSchedule preemptedBy;
+
+  boolean isBelowLimit() {
+    return !isContended || pendingCount < pendingLimit;
+  }
+
+  /** Returns whether another delivery may take a slot before the prefetched ones of other jobs. */
+  boolean isBelowShare() {
+    return isContended && pendingCount < Math.min(slotCount, (double) pendingLimit);
+  }
+
+  /** Returns the slots that preemption guarantees. */
+  int getGuaranteedSlotCount() {
+    return slotCount > 0 ? Math.max(1, (int) slotCount) : 0;
+  }
+}

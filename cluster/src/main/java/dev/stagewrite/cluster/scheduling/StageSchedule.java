@@ -1,0 +1,72 @@
+package dev.stagewrite.cluster.scheduling;
+
+import java.util.BitSet;
+import java.util.OptionalInt;
+
+/** The missing batches of one opened query stage, in one bit for each batch. */
+final class StageSchedule {
+  /** How far beyond the last batch known to be staged a resumed job looks for records. */
+  private static final int LOOKUP_MARGIN = 4096;
+
+  final int stageIndex;
+  final boolean isPublished;
+  final BatchInputs inputs;
+  final BatchTimings timings = new BatchTimings();
+
+  private final int firstBatchIndex;
+  private final BitSet missingOffsets;
+
+  /** Every missing batch below this offset has been assigned. */
+  private int cursor;
+
+  private int lookupLimit;
+
+  StageSchedule(OpenedStage stage) {
+    this.stageIndex = stage.stageIndex();
+    this.isPublished = stage.isPublished();
+    this.inputs = stage.inputs();
+    this.firstBatchIndex = stage.firstBatchIndex();
+    this.missingOffsets = (BitSet) stage.missingOffsets().clone();
+    this.lookupLimit =
+        stage.dispatchedCount() == null ? 0 : stage.dispatchedCount() + LOOKUP_MARGIN;
+  }
+
+  /** Removes and returns the next batch that was never assigned, unless its input is being read. */
+  OptionalInt pollBatch() {
+    int offset = missingOffsets.nextSetBit(cursor);
+    if (offset < 0 || !inputs.prepareInput(firstBatchIndex + offset)) {
+      return OptionalInt.empty();
+    }
+    cursor = offset + 1;
+    return OptionalInt.of(firstBatchIndex + offset);
+  }
+
+  /** Returns an upper bound of the batches that were never assigned. */
+  int countUnassigned() {
+    return Math.max(0, missingOffsets.length() - cursor);
+  }
+
+  int getDispatchedCount() {
+    return cursor;
+  }
+
+  /** Returns whether a batch may have run under an earlier coordinator. */
+  boolean mayBeStaged(int batchIndex) {
+    return batchIndex - firstBatchIndex < lookupLimit;
+  }
+
+  boolean isMissing(int batchIndex) {
+    return missingOffsets.get(batchIndex - firstBatchIndex);
+  }
+
+  void markStaged(int batchIndex, boolean wasAlreadyStaged) {
+    missingOffsets.clear(batchIndex - firstBatchIndex);
+    if (wasAlreadyStaged && lookupLimit > 0) {
+      lookupLimit = Math.max(lookupLimit, batchIndex - firstBatchIndex + LOOKUP_MARGIN);
+    }
+  }
+
+  void markMissing(int batchIndex) {
+    missingOffsets.set(batchIndex - firstBatchIndex);
+  }
+}
