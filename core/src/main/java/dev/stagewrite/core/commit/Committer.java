@@ -7,10 +7,8 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.ManifestDescriptor;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
@@ -192,20 +190,7 @@ public final class Committer {
         .parallelism()
         .map(
             ranges.stream().flatMap(range -> range.manifests().stream()).toList(),
-            manifest -> {
-              List<PublishableFile> files = new ArrayList<>();
-              SnapshotFiles.forEachLiveFile(
-                  manifest.assignSnapshot(0, 0),
-                  table.getStore().readObject(manifest.location()),
-                  job.getSpec(),
-                  file ->
-                      files.add(
-                          new PublishableFile(
-                              new Location(file.location()),
-                              file.fileSizeInBytes(),
-                              file.recordCount())));
-              return files;
-            })
+            manifest -> StagedFileChecker.readFiles(job, manifest))
         .stream()
         .flatMap(List::stream)
         .toList();
@@ -364,6 +349,7 @@ public final class Committer {
     reader.readStageRecords();
     if (job.getPlan().isDeterministic()) {
       reader.readRanges(collector.getUnfinishedRanges(), collector::adoptRange);
+      collector.checkAdoptedFiles();
     }
   }
 

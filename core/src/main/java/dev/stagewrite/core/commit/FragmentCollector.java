@@ -78,6 +78,7 @@ final class FragmentCollector {
   private final Job job;
   private final Table table;
   private final JobPlan plan;
+  private final StagedFileChecker fileChecker;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final NavigableMap<Integer, Range> rangesByFirstIndex = new ConcurrentSkipListMap<>();
   private final Collection<Range> ranges = rangesByFirstIndex.values();
@@ -92,6 +93,7 @@ final class FragmentCollector {
     this.job = job;
     this.table = job.getTable();
     this.plan = job.getPlan();
+    this.fileChecker = new StagedFileChecker(job);
     undecidedStages.set(0, plan.stages().size());
   }
 
@@ -178,7 +180,17 @@ final class FragmentCollector {
                 .uncheckedSizes
                 .keySet()
                 .forEach(location -> requests.add(() -> checkFile(range, location))));
+    if (fileChecker.hasUncheckedManifests()) {
+      requests.add(fileChecker::checkAdoptedFiles);
+    }
     return requests;
+  }
+
+  /** Starts checking the files of adopted ranges, unless the commit is about to do so. */
+  void checkAdoptedFiles() {
+    if (getMissingCount() > 0 && fileChecker.hasUncheckedManifests()) {
+      fileChecker.startChecking();
+    }
   }
 
   /** Checks the files of a registered fragment, and writes the manifests that are ready. */
@@ -225,6 +237,7 @@ final class FragmentCollector {
         range.unwrittenFiles.clear();
         range.uncheckedSizes.clear();
         range.isRecordStarted.set(true);
+        record.manifests().forEach(fileChecker::addAdoptedManifest);
         finishRange(range, record);
       }
     }
@@ -294,19 +307,8 @@ final class FragmentCollector {
 
   private void checkFile(Range range, Location location) {
     Long sizeBytes = range.uncheckedSizes.get(location);
-    if (sizeBytes != null
-        && table
-            .getStore()
-            .headObject(location)
-            .filter(info -> info.sizeBytes() == sizeBytes)
-            .isEmpty()) {
-      throw StagewriteException.of(
-          ErrorCode.OBJECT_CHANGED,
-          "Staged file %s is missing or does not have sizeBytes=%d, so job '%s' cannot commit. %s",
-          location,
-          sizeBytes,
-          job.getId(),
-          Job.RESTART_ADVICE);
+    if (sizeBytes != null) {
+      fileChecker.checkFile(location, sizeBytes);
     }
     range.uncheckedSizes.remove(location);
   }

@@ -1,11 +1,16 @@
 package dev.stagewrite.core.job;
 
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Payload;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +36,44 @@ public record FileMetrics(
       @Nullable Long nullCount,
       @Nullable Long nanCount,
       @Nullable ByteBuffer lowerBound,
-      @Nullable ByteBuffer upperBound) {}
+      @Nullable ByteBuffer upperBound) {
+    /** Copies the caller's buffers. */
+    public Column {
+      lowerBound = copyBuffer(lowerBound);
+      upperBound = copyBuffer(upperBound);
+    }
+  }
+
+  /** Copies the caller's lists and buffers. */
+  public FileMetrics {
+    partition = partition.stream().<@Nullable ByteBuffer>map(FileMetrics::copyBuffer).toList();
+    columns = List.copyOf(columns);
+    splitOffsets = List.copyOf(splitOffsets);
+  }
+
+  /**
+   * Reads the metrics and the partition values of a Parquet file from its footer. Invalid input if
+   * a field id or type is not that of {@code spec.schema()}, or if the statistics do not show that
+   * all rows are in one partition.
+   */
+  public static FileMetrics ofParquet(Payload file, PartitionSpec spec) {
+    ParquetMetricsReader reader = new ParquetMetricsReader(file, spec.schema());
+    List<@Nullable Object> values = new ArrayList<>();
+    spec.fields().forEach(field -> values.add(reader.derivePartitionValue(field)));
+    return reader.toMetrics(encodePartition(spec, values));
+  }
+
+  /**
+   * Reads the metrics of a Parquet file whose statistics cannot show its partition, as for a
+   * bucket.
+   *
+   * @param partitionValues the result of each partition field's transform, in Iceberg's Java form
+   */
+  public static FileMetrics ofParquet(
+      Payload file, PartitionSpec spec, List<? extends @Nullable Object> partitionValues) {
+    return new ParquetMetricsReader(file, spec.schema())
+        .toMetrics(encodePartition(spec, partitionValues));
+  }
 
   /** Returns the metrics of an unpartitioned file without statistics. */
   public static FileMetrics ofRowCount(long rowCount) {
@@ -58,5 +100,27 @@ public record FileMetrics(
       }
     }
     return values;
+  }
+
+  private static List<@Nullable ByteBuffer> encodePartition(
+      PartitionSpec spec, List<? extends @Nullable Object> values) {
+    if (values.size() != spec.fields().size()) {
+      throw StagewriteException.ofInvalidInput(
+          "partitionValues has %d values; expected %d", values.size(), spec.fields().size());
+    }
+    List<@Nullable ByteBuffer> partition = new ArrayList<>();
+    spec.partitionType()
+        .fields()
+        .forEach(
+            field ->
+                partition.add(
+                    Conversions.toByteBuffer(field.type(), values.get(partition.size()))));
+    return partition;
+  }
+
+  private static @Nullable ByteBuffer copyBuffer(@Nullable ByteBuffer buffer) {
+    return buffer == null
+        ? null
+        : ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip();
   }
 }

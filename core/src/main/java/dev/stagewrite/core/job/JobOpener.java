@@ -12,11 +12,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a job, or resumes the one that already has the id. */
@@ -33,10 +31,7 @@ public final class JobOpener {
   private final int rangeSize;
   private final Duration deadline;
 
-  /**
-   * Defines the job from the table's head, which is empty for a new table. Not called when an
-   * existing job is resumed.
-   */
+  /** Defines the job from the table's head, which is empty for a new table. */
   @FunctionalInterface
   public interface Planner {
     /** Returns the definition of the job. */
@@ -47,8 +42,9 @@ public final class JobOpener {
    * The result of opening a job.
    *
    * @param job null if the job has ended; {@code state} then holds its outcome
+   * @param isNew whether this call wrote the plan, so that it need not look for staged batches
    */
-  public record OpenedJob(JobState state, @Nullable Job job) {}
+  public record OpenedJob(JobState state, @Nullable Job job, boolean isNew) {}
 
   public JobOpener(Table table) {
     this(table, DEFAULT_RANGE_SIZE, DEFAULT_DEADLINE);
@@ -73,11 +69,32 @@ public final class JobOpener {
   }
 
   /**
-   * Opens a job. Idempotent, also between racing processes: all get the same plan.
+   * Opens a job. Idempotent, also between racing processes: all get the same plan. It is invalid
+   * input if the id has a plan with another mode, batch count, columns or partitioning than {@code
+   * planner} returns.
    *
    * @param options what the user asked for; an existing job with other options is invalid input
    */
   public OpenedJob openJob(String jobId, Map<String, String> options, Planner planner) {
+    OpenedJob opened = openDerivedJob(jobId, options, planner);
+    List<String> differences =
+        opened.isNew()
+            ? List.of()
+            : DefinitionComparator.compareDefinitions(table, jobId, opened, planner);
+    if (!differences.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' already exists with another definition: %s. Use the same definition to resume it, or another job id",
+          jobId, differences);
+    }
+    return opened;
+  }
+
+  /**
+   * Opens a job whose definition is derived from {@code options} and from inputs that may change,
+   * as a query's is. An existing job keeps its plan, and {@code planner} is not called. The caller
+   * must take its batches from that plan.
+   */
+  public OpenedJob openDerivedJob(String jobId, Map<String, String> options, Planner planner) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     StateReconciler.Reconciled found = new StateReconciler(table, jobId).reconcileState();
     JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);
@@ -85,7 +102,7 @@ public final class JobOpener {
       PlanWriter.WrittenPlan plan = writePlan(jobId, options, planner, found.head());
       state = createOpenState(plan, 1);
       if (stateMachine.writeState(null, state).isPresent()) {
-        return new OpenedJob(state, new Job(table, jobId, state, plan.plan()));
+        return new OpenedJob(state, new Job(table, jobId, state, plan.plan()), true);
       }
       state = stateMachine.readState().state();
     }
@@ -93,7 +110,7 @@ public final class JobOpener {
   }
 
   /**
-   * Opens a job as {@link #openJob} does, but gives an unfinished job a new plan and new
+   * Opens a job as {@link #openDerivedJob} does, but gives an unfinished job a new plan and new
    * generations (rule 16). Nothing of its earlier plans is published afterwards. An ended job is
    * only reported. It does not depend on the earlier plan, so it also recovers a damaged job.
    */
@@ -103,20 +120,21 @@ public final class JobOpener {
     while (new StateReconciler(table, jobId).reconcileState().observation().isPresent()) {
       JobStateMachine.Observation current = stateMachine.resolveState();
       JobState state = current.state();
-      if (state.hasEnded()
-          || !state.optionsHash().equals(hashOptions(options))
-          || (plan != null && plan.id().equals(state.planId()))) {
+      if (state.hasEnded() || !state.optionsHash().equals(hashOptions(options))) {
         return resumeJob(jobId, options, state);
+      }
+      if (plan != null && plan.id().equals(state.planId())) {
+        return new OpenedJob(state, new Job(table, jobId, state, plan.plan()), true);
       }
       plan = plan != null ? plan : writePlan(jobId, options, planner, table.findHead());
       stateMachine.writeState(current, createOpenState(plan, state.revision() + 1));
     }
-    return openJob(jobId, options, planner);
+    return openDerivedJob(jobId, options, planner);
   }
 
   /**
    * Restarts an unfinished job whose producer is not deterministic, and opens any other job as
-   * {@link #openJob} does.
+   * {@link #openDerivedJob} does.
    */
   public OpenedJob replanJob(String jobId, Map<String, String> options, Planner planner) {
     return new JobStateMachine(table, jobId)
@@ -125,7 +143,7 @@ public final class JobOpener {
             .filter(job -> !job.getPlan().isDeterministic())
             .isPresent()
         ? restartJob(jobId, options, planner)
-        : openJob(jobId, options, planner);
+        : openDerivedJob(jobId, options, planner);
   }
 
   private OpenedJob resumeJob(String jobId, Map<String, String> options, JobState state) {
@@ -147,9 +165,9 @@ public final class JobOpener {
           jobId,
           job == null
               ? " and is " + state.status()
-              : ": " + describeDifferences(job.getPlan().options(), options));
+              : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
-    return new OpenedJob(state, job);
+    return new OpenedJob(state, job, false);
   }
 
   private PlanWriter.WrittenPlan writePlan(
@@ -160,7 +178,7 @@ public final class JobOpener {
             options,
             new StateReconciler(table, jobId)
                 .callWithOpenChecks(head, () -> planner.defineJob(head)),
-            head.map(TableHead::getCurrentVersion).orElse(0L));
+            head);
   }
 
   private JobState createOpenState(PlanWriter.WrittenPlan plan, long revision) {
@@ -183,17 +201,5 @@ public final class JobOpener {
 
   private static String hashOptions(Map<String, String> options) {
     return Digests.computeSha256(Json.encodeValue(new TreeMap<>(options)));
-  }
-
-  private static List<String> describeDifferences(
-      Map<String, String> stored, Map<String, String> supplied) {
-    return Stream.concat(stored.keySet().stream(), supplied.keySet().stream())
-        .distinct()
-        .sorted()
-        .filter(name -> !Objects.equals(stored.get(name), supplied.get(name)))
-        .map(
-            name ->
-                name + " was '" + stored.get(name) + "' and is now '" + supplied.get(name) + "'")
-        .toList();
   }
 }

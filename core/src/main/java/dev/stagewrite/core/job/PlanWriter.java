@@ -1,21 +1,27 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
 
 /** Validates a job's definition, and stores it under a new plan id (rule 1). */
 record PlanWriter(Table table, int rangeSize) {
+  private static final int ICEBERG_FORMAT_VERSION = 2;
   private static final int CHUNK_SIZE = 1000;
 
   /** A stored plan that no state names yet. */
@@ -31,24 +37,23 @@ record PlanWriter(Table table, int rangeSize) {
   }
 
   WrittenPlan writePlan(
-      String jobId, Map<String, String> options, JobDefinition definition, long baseVersion) {
+      String jobId,
+      Map<String, String> options,
+      JobDefinition definition,
+      Optional<TableHead> head) {
+    checkColumnTypes(definition.definition().parseSpec().schema());
     List<Stage> stages = reserveIndexes(definition.stages());
     List<?> inputs = definition.batchInputs();
     checkBatchCount(inputs.size());
     String planId = table.getEnvironment().generateUuid();
     Location prefix = table.getLayout().getPlanPrefix(jobId, planId);
     Parallelism parallelism = table.getEnvironment().parallelism();
-    parallelism.forEach(
-        List.copyOf(new TreeMap<>(definition.attachments()).entrySet()),
-        entry ->
-            table
-                .getStore()
-                .putObject(
-                    Job.getAttachmentLocation(prefix, entry.getKey()),
-                    entry.getValue(),
-                    WriteCondition.NONE));
-    // The first chunk is written together with the header, which saves a small job one round trip.
-    Map<Location, byte[]> lastFiles = new ConcurrentSkipListMap<>();
+    // These are written together with the header, so a small job takes one round trip.
+    Map<Location, Payload> lastFiles = new ConcurrentSkipListMap<>();
+    definition
+        .attachments()
+        .forEach(
+            (name, payload) -> lastFiles.put(Job.getAttachmentLocation(prefix, name), payload));
     List<String> chunkHashes =
         parallelism.map(
             IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
@@ -63,7 +68,7 @@ record PlanWriter(Table table, int rangeSize) {
                                   Math.min(inputs.size(), (chunkIndex + 1) * CHUNK_SIZE))));
               Location location = Job.getChunkLocation(prefix, chunkIndex);
               if (chunkIndex == 0) {
-                lastFiles.put(location, content);
+                lastFiles.put(location, Payload.of(content));
               } else {
                 table.writeFile(location, content);
               }
@@ -75,7 +80,7 @@ record PlanWriter(Table table, int rangeSize) {
             definition.mode(),
             definition.definition(),
             new TreeMap<>(definition.properties()),
-            baseVersion,
+            head.map(TableHead::getCurrentVersion).orElse(0L),
             definition.readsTable(),
             definition.isDeterministic(),
             stages,
@@ -84,10 +89,22 @@ record PlanWriter(Table table, int rangeSize) {
             chunkHashes,
             definition.producer());
     byte[] header = JobPlan.FORMAT.encodeRecord(plan);
-    lastFiles.put(Job.getHeaderLocation(prefix), header);
+    lastFiles.put(Job.getHeaderLocation(prefix), Payload.of(header));
     parallelism.forEach(
-        List.copyOf(lastFiles.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
+        List.copyOf(lastFiles.entrySet()),
+        file -> table.getStore().putObject(file.getKey(), file.getValue(), WriteCondition.NONE));
     return new WrittenPlan(planId, Digests.computeSha256(header), plan);
+  }
+
+  private static void checkColumnTypes(Schema schema) {
+    try {
+      Schema.checkCompatibility(schema, ICEBERG_FORMAT_VERSION);
+    } catch (IllegalStateException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "The job's columns do not fit the table's Iceberg format version. " + e.getMessage(),
+          e);
+    }
   }
 
   private static List<Stage> reserveIndexes(List<StageDefinition> definitions) {

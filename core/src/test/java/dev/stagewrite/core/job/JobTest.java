@@ -151,7 +151,7 @@ class JobTest {
 
   private static JobOpener.OpenedJob openJob(Table table, Map<String, String> options) {
     return new JobOpener(table)
-        .openJob(
+        .openDerivedJob(
             "job",
             options,
             head ->

@@ -85,7 +85,7 @@ public final class QueryPlanner {
   /** Opens the request's job, or resumes it. */
   public JobOpener.OpenedJob openJob(QueryRequest request) {
     return new JobOpener(Table.at(environment, request.table()))
-        .openJob(request.jobId(), request.toOptions(), head -> defineJob(request, head));
+        .openDerivedJob(request.jobId(), request.toOptions(), head -> defineJob(request, head));
   }
 
   /** Plans a request and describes the plan. Writes nothing. */

@@ -1,0 +1,240 @@
+package dev.stagewrite.core.job;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.table.PartitionTransform;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives {@link FileMetrics} from a Parquet footer. What the footer does not prove stays unknown.
+ */
+final class ParquetMetricsReader {
+  private static final int TRAILER_BYTES = 8;
+  private static final int MAXIMUM_BOUND_BYTES = 256;
+
+  private final Schema schema;
+  private final FileMetaData footer;
+  private final Map<Integer, FileMetrics.Column> columns = new LinkedHashMap<>();
+  private int nextLeafIndex;
+
+  /** Refuses a file with a column whose field id or type is not that of {@code schema}. */
+  ParquetMetricsReader(Payload file, Schema schema) {
+    this.schema = schema;
+    this.footer = readFooter(file);
+    Iterator<SchemaElement> elements = footer.schema.iterator();
+    readChildren(elements.next(), elements, false);
+  }
+
+  FileMetrics toMetrics(List<@Nullable ByteBuffer> partition) {
+    return new FileMetrics(
+        footer.num_rows,
+        partition,
+        List.copyOf(columns.values()),
+        listChunks(0).stream()
+            .map(
+                chunk ->
+                    chunk.dictionary_page_offset > 0
+                        ? Math.min(chunk.dictionary_page_offset, chunk.data_page_offset)
+                        : chunk.data_page_offset)
+            .sorted()
+            .toList());
+  }
+
+  /** Returns the value that the statistics prove for every row, or refuses the file. */
+  @Nullable Object derivePartitionValue(PartitionField field) {
+    FileMetrics.Column column = columns.get(field.sourceId());
+    String name = schema.findColumnName(field.sourceId());
+    Long nullCount = column == null ? null : column.nullCount();
+    if (field.transform().isVoid()
+        || column == null
+        || (nullCount != null && nullCount == footer.num_rows)) {
+      return null;
+    }
+    if (nullCount != null
+        && nullCount == 0
+        && column.lowerBound() != null
+        && (field.transform().preservesOrder()
+            || column.lowerBound().equals(column.upperBound()))) {
+      Type type = schema.findType(field.sourceId());
+      PartitionTransform transform = new PartitionTransform(field, name, type);
+      Object value =
+          transform.applyTransform(Conversions.fromByteBuffer(type, column.lowerBound()));
+      if (value.equals(
+          transform.applyTransform(Conversions.fromByteBuffer(type, column.upperBound())))) {
+        return value;
+      }
+    }
+    throw StagewriteException.ofInvalidInput(
+        "The statistics of column '%s' do not show that all rows of the file have one value of partition field '%s'. Write one file for each partition, or pass the partition values",
+        name, field.name());
+  }
+
+  private void readChildren(
+      SchemaElement parent, Iterator<SchemaElement> elements, boolean isInRepeatedField) {
+    for (int index = 0; index < parent.num_children; index++) {
+      SchemaElement element = elements.next();
+      boolean isRepeated =
+          isInRepeatedField || element.repetition_type == FieldRepetitionType.REPEATED;
+      if (!element.isSetType()) {
+        readChildren(element, elements, isRepeated);
+        continue;
+      }
+      Type type = element.isSetField_id() ? schema.findType(element.field_id) : null;
+      if (type == null || !hasType(element, type)) {
+        throw StagewriteException.ofInvalidInput(
+            "Parquet column '%s' does not have the field id and type of a column of the job. It is %s; expected one of %s",
+            element.name, element, schema.asStruct());
+      }
+      int leafIndex = nextLeafIndex++;
+      if (!isRepeated) {
+        columns.put(element.field_id, readColumn(element.field_id, type, leafIndex));
+      }
+    }
+  }
+
+  private FileMetrics.Column readColumn(int fieldId, Type type, int leafIndex) {
+    List<ColumnMetaData> chunks = listChunks(leafIndex);
+    // Without a column order the bounds are undefined. Floating-point bounds say nothing about NaN,
+    // and readers disagree on the order of UUIDs.
+    boolean hasBounds =
+        footer.isSetColumn_orders()
+            && footer.column_orders.get(leafIndex).isSetTYPE_ORDER()
+            && type.typeId() != Type.TypeID.FLOAT
+            && type.typeId() != Type.TypeID.DOUBLE
+            && type.typeId() != Type.TypeID.UUID;
+    boolean hasNullCount = true;
+    long nullCount = 0;
+    List<Object> bounds = new ArrayList<>();
+    for (ColumnMetaData chunk : chunks) {
+      Statistics statistics = chunk.isSetStatistics() ? chunk.statistics : new Statistics();
+      hasNullCount &= statistics.isSetNull_count();
+      nullCount += statistics.null_count;
+      if (statistics.isSetMin_value()
+          && statistics.isSetMax_value()
+          && Math.max(statistics.min_value.remaining(), statistics.max_value.remaining())
+              < MAXIMUM_BOUND_BYTES) {
+        bounds.add(decodeBound(chunk, type, statistics.min_value));
+        bounds.add(decodeBound(chunk, type, statistics.max_value));
+      } else {
+        hasBounds &= statistics.null_count == chunk.num_values;
+      }
+    }
+    hasBounds &= !bounds.isEmpty();
+    Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
+    return new FileMetrics.Column(
+        fieldId,
+        chunks.stream().mapToLong(chunk -> chunk.total_compressed_size).sum(),
+        chunks.stream().mapToLong(chunk -> chunk.num_values).sum(),
+        hasNullCount ? nullCount : null,
+        null,
+        hasBounds ? Conversions.toByteBuffer(type, Collections.min(bounds, order)) : null,
+        hasBounds ? Conversions.toByteBuffer(type, Collections.max(bounds, order)) : null);
+  }
+
+  private List<ColumnMetaData> listChunks(int leafIndex) {
+    return footer.row_groups.stream()
+        .filter(group -> group.num_rows > 0)
+        .map(group -> group.columns.get(leafIndex).meta_data)
+        .toList();
+  }
+
+  private static Object decodeBound(ColumnMetaData chunk, Type type, ByteBuffer bound) {
+    return type instanceof Types.DecimalType decimal && chunk.type.name().startsWith("INT")
+        ? BigDecimal.valueOf(
+            Conversions.<Long>fromByteBuffer(Types.LongType.get(), bound), decimal.scale())
+        : Conversions.fromByteBuffer(type, bound);
+  }
+
+  private static boolean hasType(SchemaElement element, Type type) {
+    ConvertedType annotation = element.converted_type;
+    if (annotation == ConvertedType.DECIMAL || type instanceof Types.DecimalType) {
+      return annotation == ConvertedType.DECIMAL
+          && type instanceof Types.DecimalType decimal
+          && element.scale == decimal.scale()
+          && element.precision <= decimal.precision();
+    }
+    boolean isTimestamp = element.isSetLogicalType() && element.logicalType.isSetTIMESTAMP();
+    boolean isSignedInteger =
+        annotation == null ? !element.isSetLogicalType() : annotation.name().startsWith("INT_");
+    return switch (element.type) {
+      case BOOLEAN -> type instanceof Types.BooleanType;
+      case INT32 ->
+          type instanceof Types.DateType
+              ? annotation == ConvertedType.DATE
+              : isSignedInteger
+                  && (type instanceof Types.IntegerType || type instanceof Types.LongType);
+      case INT64 ->
+          switch (type.typeId()) {
+            case LONG -> isSignedInteger;
+            case TIME ->
+                annotation == ConvertedType.TIME_MICROS
+                    || (element.isSetLogicalType()
+                        && element.logicalType.isSetTIME()
+                        && element.logicalType.getTIME().unit.isSetMICROS());
+            case TIMESTAMP ->
+                isTimestamp
+                    ? element.logicalType.getTIMESTAMP().unit.isSetMICROS()
+                    : annotation == ConvertedType.TIMESTAMP_MICROS;
+            case TIMESTAMP_NANO ->
+                isTimestamp && element.logicalType.getTIMESTAMP().unit.isSetNANOS();
+            default -> false;
+          };
+      case INT96 -> false;
+      case FLOAT -> type instanceof Types.FloatType || type instanceof Types.DoubleType;
+      case DOUBLE -> type instanceof Types.DoubleType;
+      case BYTE_ARRAY -> type instanceof Types.StringType || type instanceof Types.BinaryType;
+      case FIXED_LEN_BYTE_ARRAY ->
+          type instanceof Types.FixedType fixed
+              ? element.type_length == fixed.length()
+              : type instanceof Types.UUIDType && element.type_length == 16;
+    };
+  }
+
+  private static FileMetaData readFooter(Payload file) {
+    try {
+      long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
+      byte[] trailer =
+          file.slice(Math.max(0, trailerOffset), TRAILER_BYTES)
+              .openStream()
+              .readNBytes((int) Math.min(TRAILER_BYTES, file.getSizeBytes()));
+      if (trailerOffset < 0 || !new String(trailer, US_ASCII).endsWith("PAR1")) {
+        throw new IOException("it does not end with PAR1");
+      }
+      int length = ByteBuffer.wrap(trailer).order(ByteOrder.LITTLE_ENDIAN).getInt();
+      if (length <= 0 || length > trailerOffset) {
+        throw new IOException("its footer has length=" + length);
+      }
+      return Util.readFileMetaData(file.slice(trailerOffset - length, length).openStream());
+    } catch (IOException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT, "The payload is not a Parquet file: " + e.getMessage(), e);
+    }
+  }
+}
