@@ -1,12 +1,10 @@
 package dev.stagewrite.core.simulation;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.job.FileMetrics;
-import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -14,7 +12,6 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.time.Duration;
@@ -24,18 +21,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 
 /** The processes that work on one job. Each opens the job for itself, so openers race too. */
-record JobActors(World world, String jobId, WriteMode mode) {
+record JobActors(World world, String jobId, WriteMode mode, int maximumStageCount) {
   private static final Schema COLUMNS =
       new Schema(Types.NestedField.optional(1, "region", Types.IntegerType.get()));
-  private static final int PARTITION_COUNT = 3;
-  // Every file has the same bytes, so any deduplication by content loses batches.
-  private static final byte[] CONTENT = {42};
 
   /**
    * Runs batches in random order, without looking at what is staged or whether the job still runs.
@@ -43,18 +35,17 @@ record JobActors(World world, String jobId, WriteMode mode) {
   void runWorker(Table table) {
     Job job = openJob(table).job();
     if (job != null) {
-      int start = world.random().nextInt(4);
-      int batchCount = job.getPlan().batchCount();
-      for (int offset = 0; offset < batchCount; offset++) {
-        stageBatch(job, (start + offset) % batchCount);
-      }
+      new StageActors(world, job).runStages(index -> true, fragment -> {});
     }
   }
 
   /** Runs all batches and passes their records to its committer, as a coordinator does. */
   void runCoordinator(Table table) {
-    Job job = openJob(table).job();
-    if (job != null) {
+    for (int round = 0; round < 3; round++) {
+      Job job = openJob(table).job();
+      if (job == null) {
+        return;
+      }
       Committer committer = new Committer(job);
       if (world.random().nextBoolean()) {
         committer.prepareCommit();
@@ -62,10 +53,24 @@ record JobActors(World world, String jobId, WriteMode mode) {
       if (world.random().nextBoolean()) {
         committer.recoverStartedRanges();
       }
-      committer.getMissingIndexes().stream()
-          .forEach(index -> stageBatch(job, index).ifPresent(committer::addFragment));
-      commitJob(job, committer);
+      StageActors stages = new StageActors(world, job);
+      if (stages.runStages(
+          index -> committer.getMissingIndexes().get(index),
+          fragment -> {
+            committer.addFragment(fragment);
+            stages.releaseStages(committer);
+          })) {
+        commitJob(job, committer);
+        return;
+      }
     }
+  }
+
+  /** Replaces the plan, as {@code run --restart} does. */
+  void runRestarter(Table table) {
+    world.model().getStageModel().allowRestart(jobId);
+    createOpener(table).restartJob(jobId, Map.of(), this::defineJob);
+    runCoordinator(table);
   }
 
   /** Commits from the store alone. */
@@ -89,49 +94,44 @@ record JobActors(World world, String jobId, WriteMode mode) {
   void finishJob(Table table) {
     openJob(table);
     if (!new JobStateMachine(table, jobId).resolveState().state().hasEnded()) {
-      Job job = Job.load(table, jobId);
-      IntStream.range(0, job.getPlan().batchCount()).forEach(index -> stageBatch(job, index));
+      Job job = stageJob(table);
       checkOutcome(() -> commitOnCurrentVersion(job, new Committer(job)));
     }
   }
 
+  private Job stageJob(Table table) {
+    while (true) {
+      Job job = Job.load(table, jobId);
+      if (new StageActors(world, job)
+          .runStages(index -> job.findFragment(index, null).isEmpty(), fragment -> {})) {
+        return job;
+      }
+    }
+  }
+
   private JobOpener.OpenedJob openJob(Table table) {
-    // Racing openers pin different inputs, so their batch counts differ.
-    int batchCount = world.random().nextInt(4);
+    return createOpener(table).openDerivedJob(jobId, Map.of(), this::defineJob);
+  }
+
+  private JobOpener createOpener(Table table) {
     Duration deadline =
         world.random().nextInt(8) == 0
             ? Duration.ofMillis(world.random().nextInt(1000))
             : Duration.ofDays(7);
-    return new JobOpener(table, 1 + world.random().nextInt(2), deadline)
-        .openJob(
-            jobId,
-            Map.of(),
-            head ->
-                JobDefinition.of(
-                    mode,
-                    SchemaAssigner.assignDefinition(COLUMNS, List.of("region"), mode, head),
-                    batchCount));
+    return new JobOpener(table, 1 + world.random().nextInt(2), deadline);
   }
 
-  private Optional<Fragment> stageBatch(Job job, int batchIndex) {
-    Attempt attempt = job.startAttempt(batchIndex);
-    int fileCount = new int[] {0, 1, 1, 2}[world.random().nextInt(4)];
-    for (int index = 0; index < fileCount; index++) {
-      int partition = world.random().nextInt(PARTITION_COUNT);
-      FileMetrics metrics =
-          new FileMetrics(
-              1,
-              List.of(Conversions.toByteBuffer(Types.IntegerType.get(), partition)),
-              List.of(),
-              List.of());
-      world
-          .model()
-          .addWrittenFile(
-              attempt.writeFile(Payload.of(CONTENT), metrics).location(),
-              attempt.getId(),
-              partition);
-    }
-    return attempt.stageFragment();
+  /** Racing openers pin different inputs, so their stages and batch counts differ. */
+  private JobDefinition defineJob(Optional<TableHead> head) {
+    return new JobDefinition(
+        mode,
+        SchemaAssigner.assignDefinition(COLUMNS, List.of("region"), mode, head),
+        false,
+        true,
+        StageActors.drawStages(world.random(), 1 + world.random().nextInt(maximumStageCount)),
+        Json.MAPPER.createObjectNode(),
+        Map.of(),
+        Map.of());
   }
 
   private void commitJob(Job job, Committer committer) {

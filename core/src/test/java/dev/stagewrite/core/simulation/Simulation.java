@@ -1,5 +1,6 @@
 package dev.stagewrite.core.simulation;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
@@ -39,7 +40,8 @@ final class Simulation {
                       new JobActors(
                           world,
                           "job-" + index,
-                          WriteMode.values()[world.random().nextInt(WriteMode.values().length)]))
+                          WriteMode.values()[world.random().nextInt(WriteMode.values().length)],
+                          index == 0 ? 4 : 1))
               .toList();
       startFaultyActors(jobs);
       world.scheduler().runUntilIdle();
@@ -82,6 +84,18 @@ final class Simulation {
           startWindowMillis,
           job::runAborter);
       startActors(
+          "restarter",
+          world.random().nextInt(4) == 0 ? 1 : 0,
+          startMillis,
+          startWindowMillis,
+          job::runRestarter);
+      startActors(
+          "disk-failure",
+          world.random().nextInt(job.maximumStageCount()),
+          startMillis,
+          startWindowMillis,
+          table -> world.model().getStageModel().loseExchangeFile(job.jobId(), world.random()));
+      startActors(
           "job-cleaner",
           world.random().nextInt(2),
           startMillis,
@@ -111,6 +125,11 @@ final class Simulation {
                   // Any operation may be refused or cut off. The model checks what it did to the
                   // store.
                   world.recordEvent(name + " ended with " + e.getCode() + ": " + e.getMessage());
+                  TableModel.checkInvariant(
+                      e.getCode() != ErrorCode.CORRUPT_DATA
+                          && !e.getMessage().contains("stagewrite repair"),
+                      "Rule 25: an intact table was reported as damaged: %s",
+                      e.getMessage());
                 }
               });
     }

@@ -3,8 +3,6 @@ package dev.stagewrite.core.simulation;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
@@ -40,9 +38,9 @@ final class TableModel {
   private final InMemoryObjectStore objects;
   private final Table table;
   private final Map<Location, WrittenFile> writtenFiles = new HashMap<>();
-  private final Map<String, Set<Location>> firstStagedFiles = new HashMap<>();
+  private final StageModel stageModel;
   private final Map<String, JobState> states = new TreeMap<>();
-  private final Map<String, JobPlan> plans = new HashMap<>();
+
   private final Map<String, Set<Long>> allowedBaseVersions = new HashMap<>();
   private final Map<String, Long> publishedVersions = new TreeMap<>();
   private final Map<Long, Set<Location>> filesOfVersion = new HashMap<>(Map.of(0L, Set.of()));
@@ -64,6 +62,11 @@ final class TableModel {
                 new SplittableRandom(0),
                 Parallelism.SEQUENTIAL),
             World.TABLE);
+    this.stageModel = new StageModel(objects, table);
+  }
+
+  StageModel getStageModel() {
+    return stageModel;
   }
 
   void addWrittenFile(Location location, String attemptId, int partition) {
@@ -101,17 +104,18 @@ final class TableModel {
     } else if (location.equals(table.getLayout().getJobState(path[1]))) {
       checkStateUpdate(path[1]);
     } else if (path[0].equals("_jobs") && path[2].equals("fragments")) {
-      Fragment fragment = Fragment.FORMAT.decodeRecord(objects.readObject(location), location);
-      firstStagedFiles.putIfAbsent(
-          path[1] + "/" + fragment.batchIndex(),
-          writtenFiles.entrySet().stream()
-              .filter(file -> file.getValue().attemptId().equals(fragment.attemptId()))
-              .map(Map.Entry::getKey)
-              .collect(Collectors.toSet()));
+      stageModel.addFragment(location);
+    } else if (path[0].equals("_jobs") && path[2].equals("stages")) {
+      stageModel.addStageRecord(location);
     }
   }
 
   void checkDelete(Location location) {
+    String[] path = World.TABLE.relativize(location).orElseThrow().split("/");
+    if (path[0].equals("_exchange") && !states.get(path[1]).hasEnded()) {
+      stageModel.checkRelease(path[1], path[2]);
+      return;
+    }
     checkInvariant(
         !referencedObjects.contains(location),
         "P6: %s was deleted while a retained version references it",
@@ -154,9 +158,8 @@ final class TableModel {
               || location.equals(table.getLayout().getJobState(path[1]));
       if (path[0].equals("_jobs")) {
         isKept =
-            (path[2].equals("plans")
-                && path[3].equals(states.get(path[1]).planId())
-                && isRetained(publishedVersions.getOrDefault(path[1], -1L)));
+            (path[2].equals("stages") || path[3].equals(states.get(path[1]).planId()))
+                && isRetained(publishedVersions.getOrDefault(path[1], -1L));
       } else if (location.getName().endsWith(".metadata.json")) {
         // A number above the pointer's can belong to an update in flight, so it stays until the
         // pointer passes it.
@@ -173,17 +176,14 @@ final class TableModel {
   private void checkStateUpdate(String jobId) {
     JobState state = new JobStateMachine(table, jobId).readState().state();
     JobState previous = states.put(jobId, state);
-    if (previous == null) {
-      plans.put(jobId, Job.load(table, jobId, state).getPlan());
-    } else {
+    stageModel.checkStateUpdate(jobId, state);
+    if (previous != null) {
       checkInvariant(
           !previous.hasEnded() || (previous.result() != null && state.equals(previous.toExpired())),
           "P3: job %s left its final state %s for %s",
           jobId,
           previous.status(),
           state.status());
-      checkInvariant(
-          previous.planId().equals(state.planId()), "P5: job %s changed its plan", jobId);
     }
     Long recordedVersion = state.result() == null ? null : state.result().version();
     checkInvariant(
@@ -247,16 +247,10 @@ final class TableModel {
         states.get(jobId).status() != JobState.Status.ABORTED,
         "P3: aborted job %s was published",
         jobId);
-    JobPlan plan = plans.get(jobId);
-    Set<Location> expectedFiles = new HashSet<>();
-    for (int index = 0; index < plan.batchCount(); index++) {
-      checkInvariant(
-          firstStagedFiles.containsKey(jobId + "/" + index),
-          "P5: job %s was published without batch %d",
-          jobId,
-          index);
-      expectedFiles.addAll(firstStagedFiles.get(jobId + "/" + index));
-    }
+    JobPlan plan = stageModel.getPlan(jobId);
+    Set<String> attemptIds = stageModel.listPublishedAttempts(jobId);
+    Set<Location> expectedFiles = new HashSet<>(writtenFiles.keySet());
+    expectedFiles.removeIf(file -> !attemptIds.contains(writtenFiles.get(file).attemptId()));
     Set<Integer> writtenPartitions =
         expectedFiles.stream()
             .map(file -> writtenFiles.get(file).partition())
