@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
       "  stagewrite demo",
       "  stagewrite run --sql 'SELECT * FROM events' --input events=data/ --table out/",
       "",
-      "Exit codes: 0 success; 1 failure; 2 invalid usage, query or input; 3 batches missing; 4 conflict; 5 commit outcome unknown; 6 verification mismatch."
+      "Exit codes: 0 success; 1 failure; 2 invalid usage, query or input; 3 batches missing; 4 conflict; 5 commit outcome unknown; 6 verification mismatch; 7 a failure that repeating cannot fix."
     })
 public final class Main {
   private static final List<Class<?>> COMMANDS =

@@ -1,8 +1,11 @@
 package dev.stagewrite.query;
 
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.input.InputInventory;
 import java.util.List;
 
 /** Opens, resumes or restarts the job of a query. */
@@ -17,7 +20,10 @@ public final class QueryJobOpener {
 
   private QueryJobOpener() {}
 
-  /** Opens the request's job. */
+  /**
+   * Opens the request's job. Without {@code shouldRestart}, an unfinished job of which an input
+   * file was replaced is invalid input.
+   */
   public static Result openJob(
       Environment environment,
       QueryRequest request,
@@ -27,7 +33,16 @@ public final class QueryJobOpener {
     JobOpener.OpenedJob opened =
         shouldRestart
             ? opener.restartJob(request.jobId(), request.toOptions(), planner)
-            : opener.openJob(request.jobId(), request.toOptions(), planner);
-    return new Result(opened, false, List.of());
+            : opener.openDerivedJob(request.jobId(), request.toOptions(), planner);
+    Job job = opened.job();
+    if (job == null || opened.isNew()) {
+      return new Result(opened, opened.isNew(), List.of());
+    }
+    if (opened.state().status() == JobState.Status.COMMITTING) {
+      // A job that turns out to be published is reported, whatever its inputs are now.
+      job.getStateMachine().resolveState();
+      return openJob(environment, request, false, planner);
+    }
+    return new Result(opened, false, InputInventory.checkInputs(job, request.inputs()));
   }
 }

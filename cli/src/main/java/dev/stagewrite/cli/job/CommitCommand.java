@@ -1,11 +1,13 @@
 package dev.stagewrite.cli.job;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.RetryPolicy;
 import dev.stagewrite.query.inspect.StagedResultChecker;
 import org.jspecify.annotations.Nullable;
@@ -39,17 +41,22 @@ final class CommitCommand implements Runnable {
       description = "Commits on this version of the table, after a conflict.")
   private @Nullable Long baseVersion;
 
+  private record Report(@JsonUnwrapped CommitResult result, boolean isAlreadyCommitted) {}
+
   @Override
   public void run() {
     RetryPolicy waitPolicy = RetryPolicy.ofTimeout(Units.parseDuration(waitDuration));
-    output.printResult(
+    boolean isAlreadyCommitted =
+        new JobInspector(job.openTable()).findOutcome(job.getJobId()).isPresent();
+    CommitResult result =
         job.applyUnlessEnded(
             openedJob -> {
               Committer committer = new Committer(openedJob);
               return waitPolicy.retryOn(
                   ErrorCode.FRAGMENTS_MISSING, () -> commitJob(openedJob, committer));
             },
-            result -> result));
+            outcome -> outcome);
+    output.printResult(new Report(result, isAlreadyCommitted));
   }
 
   private CommitResult commitJob(Job openedJob, Committer committer) {

@@ -9,7 +9,10 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryJobOpener;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.output.ParquetImporter;
@@ -55,6 +58,12 @@ final class OpenCommand implements Callable<Integer> {
       description = "A local Parquet file with the columns of those batches.")
   private @Nullable Path schemaFile;
 
+  @Option(
+      names = "--restart",
+      description =
+          "Plans an open job again on the current inputs; nothing that it staged is published.")
+  private boolean shouldRestart;
+
   /**
    * The result of the command.
    *
@@ -69,7 +78,7 @@ final class OpenCommand implements Callable<Integer> {
     Table table = query.getTable().openTable();
     JobOpener.OpenedJob opened =
         batchCount == null && schemaFile == null
-            ? new QueryPlanner(table.getEnvironment()).openJob(query.toRequest())
+            ? openQueryJob(table.getEnvironment(), query.toRequest())
             : openFileJob(table);
     Job job = opened.job();
     if (job == null) {
@@ -84,6 +93,17 @@ final class OpenCommand implements Callable<Integer> {
               null));
     }
     return 0;
+  }
+
+  private JobOpener.OpenedJob openQueryJob(Environment environment, QueryRequest request) {
+    QueryJobOpener.Result result =
+        QueryJobOpener.openJob(
+            environment,
+            request,
+            shouldRestart,
+            head -> new QueryPlanner(environment).defineJob(request, head));
+    result.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    return result.opened();
   }
 
   private JobOpener.OpenedJob openFileJob(Table table) {
@@ -111,14 +131,13 @@ final class OpenCommand implements Callable<Integer> {
             mode.getOptionValue(),
             "partition-by",
             partitionFields.toString());
-    return new JobOpener(table)
-        .openJob(
-            query.resolveJobId(),
-            options,
-            head ->
-                JobDefinition.of(
-                    mode,
-                    SchemaAssigner.assignDefinition(columns, partitionFields, mode, head),
-                    count));
+    JobOpener.Planner planner =
+        head ->
+            JobDefinition.of(
+                mode, SchemaAssigner.assignDefinition(columns, partitionFields, mode, head), count);
+    JobOpener opener = new JobOpener(table);
+    return shouldRestart
+        ? opener.restartJob(query.resolveJobId(), options, planner)
+        : opener.openDerivedJob(query.resolveJobId(), options, planner);
   }
 }
