@@ -2,9 +2,9 @@ package dev.stagewrite.benchmarks;
 
 import dev.stagewrite.benchmarks.reference.ReferenceQuery;
 import dev.stagewrite.benchmarks.reference.ReferenceRunner;
-import dev.stagewrite.benchmarks.reference.ResultChecker;
 import dev.stagewrite.benchmarks.reference.SkewedInput;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
+import dev.stagewrite.benchmarks.suite.ResultChecker;
 import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
@@ -12,17 +12,13 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -88,19 +84,19 @@ public final class ReferenceBenchmark implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException, SQLException {
+  public Integer call() throws IOException, InterruptedException {
     // Beside the cache, because hard links cannot cross file systems.
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(dataDirectory).toRealPath().getParent(),
             "stagewrite-benchmark-");
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> releaseResources(directory)));
+    BenchmarkProcesses.releaseAtExit(directory);
     Map<String, SparkPeer> peers = new LinkedHashMap<>();
     try (LocalCluster cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
             new ClusterSize(isLocal ? 1 : storeCount, 1, 1, slotCount))) {
-      restartWorkerOnCpus(cluster);
+      BenchmarkProcesses.pinWorkers(cluster, List.of(workerCpus));
       for (String description : peerDescriptions) {
         peers.put(
             description, new SparkPeer(description, workerCpus, cluster.getVariables(), directory));
@@ -119,7 +115,10 @@ public final class ReferenceBenchmark implements Callable<Integer> {
             query, fileCount, isLocal ? "local files" : storeCount + " store nodes");
         ResultChecker checker =
             new ResultChecker(
-                environment, localInputs.toPath(), query.readSql(), directory.resolve("check"));
+                environment,
+                query.readSql(),
+                query.getInputs(localInputs),
+                directory.resolve("check"));
         ReferenceRunner runner = new ReferenceRunner(cluster, environment, query, root, checker);
         ReferenceRunner skewedRunner =
             new ReferenceRunner(cluster, environment, query, skewedRoot, checker);
@@ -139,14 +138,6 @@ public final class ReferenceBenchmark implements Callable<Integer> {
       }
     }
     return 0;
-  }
-
-  /** Runs at exit, so that an interrupted benchmark also leaves no process and no data. */
-  private static void releaseResources(Path directory) {
-    List<ProcessHandle> processes = ProcessHandle.current().descendants().toList();
-    processes.forEach(ProcessHandle::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
-    ScratchDirectory.deleteRecursively(directory);
   }
 
   /**
@@ -182,42 +173,6 @@ public final class ReferenceBenchmark implements Callable<Integer> {
                           inputs.resolve(name),
                           Payload.ofFile(cache.resolve(name).toPath()),
                           WriteCondition.NONE));
-    }
-  }
-
-  /**
-   * A process inherits the CPUs of the thread that starts it, so the worker sizes its thread pools
-   * for them.
-   */
-  private void restartWorkerOnCpus(LocalCluster cluster) throws IOException {
-    cluster.getNodes().stream()
-        .filter(node -> node.role().equals("worker"))
-        .flatMap(node -> node.findProcess().stream())
-        .forEach(
-            process -> {
-              process.destroyForcibly();
-              process.onExit().join();
-            });
-    FutureTask<Boolean> restart =
-        new FutureTask<>(
-            () -> {
-              String threadId =
-                  Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
-              if (new ProcessBuilder("taskset", "-p", "-c", workerCpus, threadId)
-                      .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                      .start()
-                      .waitFor()
-                  != 0) {
-                throw new IOException("taskset refused --worker-cpus " + workerCpus);
-              }
-              cluster.startMissingNodes();
-              return true;
-            });
-    new Thread(restart).start();
-    try {
-      restart.get();
-    } catch (ExecutionException | InterruptedException e) {
-      throw new IOException("The worker did not restart", e);
     }
   }
 }

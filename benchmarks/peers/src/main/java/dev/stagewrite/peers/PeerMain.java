@@ -39,6 +39,10 @@ public final class PeerMain {
     String location = request.get("table").textValue();
     String sql = request.get("sql").textValue();
     String partitionBy = request.get("partitionBy").textValue();
+    request
+        .get("settings")
+        .properties()
+        .forEach(setting -> spark.conf().set(setting.getKey(), setting.getValue().textValue()));
     String tableName = "peer.benchmark.t" + Long.toUnsignedString(System.nanoTime());
     if (format.equals("iceberg")) {
       registerInputs(spark, request);
@@ -87,6 +91,7 @@ public final class PeerMain {
               .current()
               .metadataFileLocation());
     }
+    request.get("settings").fieldNames().forEachRemaining(spark.conf()::unset);
     // Lets Spark delete this write's shuffle files now, not during another engine's run.
     System.gc();
     return result;

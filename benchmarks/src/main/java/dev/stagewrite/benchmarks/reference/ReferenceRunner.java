@@ -1,5 +1,6 @@
 package dev.stagewrite.benchmarks.reference;
 
+import dev.stagewrite.benchmarks.suite.ResultChecker;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -9,7 +10,6 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,8 +47,7 @@ public final class ReferenceRunner {
   }
 
   /** Times the cluster from submit to visible version. */
-  public void timeCluster(int runIndex, String name, double replayRate)
-      throws IOException, SQLException {
+  public void timeCluster(int runIndex, String name, double replayRate) throws IOException {
     Location table = createTableLocation();
     QueryRequest request =
         QueryRequest.of(
@@ -87,7 +86,7 @@ public final class ReferenceRunner {
   }
 
   /** Times a peer from listing the inputs to its commit. */
-  public void timePeer(int runIndex, String name, SparkPeer peer) throws IOException, SQLException {
+  public void timePeer(int runIndex, String name, SparkPeer peer) throws IOException {
     Location table = createTableLocation();
     double peerStart = readCpuSeconds(peer.getProcess());
     double storeStart = readCpuSeconds("store");
@@ -143,7 +142,7 @@ public final class ReferenceRunner {
       double cpuSeconds,
       String details,
       TableMetadata metadata)
-      throws IOException, SQLException {
+      throws IOException {
     ResultChecker.Output output = checker.checkAndDeleteFiles(metadata);
     System.out.printf(
         Locale.ROOT,

@@ -35,6 +35,7 @@ public final class SparkPeer implements AutoCloseable {
   private final String kind;
   private final Process process;
   private final Path logFile;
+  private final List<String> explicitSettings = new ArrayList<>();
 
   /**
    * The outcome of one write; {@code metadataFile} and {@code plan} are present for Iceberg's
@@ -45,6 +46,11 @@ public final class SparkPeer implements AutoCloseable {
       long peakLiveHeapBytes,
       @Nullable String metadataFile,
       @Nullable String plan) {
+    /** Returns whether Comet's native writer ran. */
+    public boolean hasNativeWriter() {
+      return plan != null && plan.contains("CometIcebergWrite");
+    }
+
     /** Reads the metadata of the written table. */
     public TableMetadata readMetadata(Environment environment, Location table) {
       if (metadataFile == null) {
@@ -59,7 +65,7 @@ public final class SparkPeer implements AutoCloseable {
    * Starts a peer.
    *
    * @param description spark, comet, connector (Spark with this project's writer) or noop (Spark
-   *     without a writer), then any number of {@code +SETTING=VALUE}
+   *     without a writer), then any number of {@code +SETTING=VALUE} and {@code +@FILE} of settings
    * @param variables the store's environment variables; empty for local files
    */
   public SparkPeer(String description, String cpus, Map<String, String> variables, Path directory)
@@ -98,7 +104,15 @@ public final class SparkPeer implements AutoCloseable {
     }
     readSettings(variables, workDirectory)
         .forEach((name, value) -> command.add("-D" + name + "=" + value));
-    parts.stream().skip(1).forEach(setting -> command.add("-D" + setting));
+    for (String part : parts.subList(1, parts.size())) {
+      for (String setting :
+          part.startsWith("@") ? Files.readAllLines(Path.of(part.substring(1))) : List.of(part)) {
+        if (!setting.isBlank() && !setting.startsWith("#")) {
+          command.add("-D" + setting);
+          explicitSettings.add(setting.split("=", 2)[0]);
+        }
+      }
+    }
     command.add("dev.stagewrite.peers.PeerMain");
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(logFile.toFile());
     builder.environment().putAll(variables);
@@ -204,6 +218,23 @@ public final class SparkPeer implements AutoCloseable {
       Location table,
       boolean isHeapSampled)
       throws IOException {
+    Result result = runWrite(sql, inputs, partitionBy, table, isHeapSampled, Map.of());
+    if (kind.equals("comet") && !result.hasNativeWriter()) {
+      throw new IOException(
+          "Comet's native writer did not run:\n" + result.plan() + Files.readString(logFile));
+    }
+    return result;
+  }
+
+  /** Writes with those session {@code settings} that the peer's description does not set. */
+  public Result runWrite(
+      String sql,
+      Map<String, List<Location>> inputs,
+      List<String> partitionBy,
+      Location table,
+      boolean isHeapSampled,
+      Map<String, String> settings)
+      throws IOException {
     ObjectNode request =
         Json.MAPPER
             .createObjectNode()
@@ -212,6 +243,9 @@ public final class SparkPeer implements AutoCloseable {
             .put("partitionBy", String.join(",", partitionBy))
             .put("table", table.uri())
             .put("isHeapSampled", isHeapSampled);
+    ObjectNode settingsNode = request.putObject("settings");
+    settings.forEach(settingsNode::put);
+    settingsNode.remove(explicitSettings);
     ObjectNode inputNode = request.putObject("inputs");
     inputs.forEach((name, locations) -> inputNode.put(name, locations.get(0).uri()));
     process.outputWriter(UTF_8).append(request.toString()).append('\n').flush();
@@ -223,14 +257,12 @@ public final class SparkPeer implements AutoCloseable {
             .findFirst()
             .orElse(null);
     if (line == null) {
+      close();
       throw new IOException("Peer " + kind + " failed:\n" + Files.readString(logFile));
     }
     Result result =
         Json.decodeValue(line.substring(RESULT_PREFIX.length()).getBytes(UTF_8), Result.class);
-    if (kind.equals("comet") && !requireNonNull(result.plan()).contains("CometIcebergWrite")) {
-      throw new IOException(
-          "Comet's native writer did not run:\n" + result.plan() + Files.readString(logFile));
-    }
+
     return result;
   }
 
