@@ -87,3 +87,9 @@ The required 1.15 is met, and the aim of 0.7 is missed.
 
 Of 330 units, the query is about 215, DuckDB's copy into the result stream 25, Java 53, zstd 15 and JNI 6. Computing dictionary ids
 while a chunk is still in cache might save 10. The first batch of a process costs about 1.4 s more, for the JIT.
+
+## Delta encodings became an option
+
+They were the default, on the guess that current readers handle them. Spark with Iceberg 1.5 to 1.10 fails on them by default, and
+fastparquet silently misread 998 of 1,000 timestamps. The default is now PLAIN and dictionary encodings, as in Iceberg's writer. The
+switch is a table property, since a table's readers decide it. It is resolved into the plan, so that all attempts of a job agree.

@@ -35,7 +35,7 @@ final class ColumnChunk {
 
   private final LeafColumn column;
   private final PageScratch scratch;
-  private final boolean isIntermediate;
+
   private final ColumnStatistics statistics;
   private final List<ByteBuffer> buffers = new ArrayList<>();
   private final Map<Encoding, Integer> pageCounts = new EnumMap<>(Encoding.class);
@@ -43,8 +43,7 @@ final class ColumnChunk {
   private long dictionarySizeBytes;
   private PageScratch.Effort effort = PageScratch.Effort.MATCHES;
 
-  ColumnChunk(LeafColumn column, PageScratch scratch, boolean isIntermediate) {
-    this.isIntermediate = isIntermediate;
+  ColumnChunk(LeafColumn column, PageScratch scratch) {
     this.column = column;
     this.scratch = scratch;
     this.statistics = new ColumnStatistics(column);
@@ -59,9 +58,7 @@ final class ColumnChunk {
   }
 
   void addBounds(ValueBuffer values) {
-    if (!isIntermediate) {
-      statistics.addBounds(values);
-    }
+    statistics.addBounds(values);
   }
 
   /** Adds the scratch buffer's page. */
@@ -69,11 +66,9 @@ final class ColumnChunk {
     // The first page of an encoding is no sample, so that a small file is compressed only once.
     int pageNumber = pageCounts.merge(encoding, 1, Integer::sum);
     byte[] frame =
-        isIntermediate && (!column.isBinary() || encoding == Encoding.RLE_DICTIONARY)
-            ? scratch.compressPage(PageScratch.Effort.COPY)
-            : pageNumber % PAGES_PER_SAMPLE == 2
-                ? samplePage(pageSizeBytes)
-                : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
+        pageNumber % PAGES_PER_SAMPLE == 2
+            ? samplePage(pageSizeBytes)
+            : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
     addPage(
         buffers.size(),
         new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length)

@@ -20,7 +20,7 @@ final class ColumnWriter {
 
   private final LeafColumn column;
   private final PageScratch scratch;
-  private final boolean isIntermediate;
+
   private final boolean hasDeltaEncodings;
 
   /** If this is set, {@link #values} and {@link #dictionary} hold indexes into it. */
@@ -37,10 +37,9 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
-  ColumnWriter(
-      LeafColumn column, PageScratch scratch, boolean isIntermediate, boolean hasDeltaEncodings) {
+  ColumnWriter(LeafColumn column, PageScratch scratch, boolean hasDeltaEncodings) {
     this.hasDeltaEncodings = hasDeltaEncodings;
-    this.isIntermediate = isIntermediate;
+
     this.column = column;
     this.scratch = scratch;
     values = new ValueBuffer(column.isBinary());
@@ -48,10 +47,9 @@ final class ColumnWriter {
   }
 
   private void startChunk() {
-    chunk = new ColumnChunk(column, scratch, isIntermediate);
+    chunk = new ColumnChunk(column, scratch);
     dictionary = new ValueDictionary(values.isBinary());
-    isDictionaryOpen =
-        isIntermediate ? column.isBinary() : column.type().typeId() != Type.TypeID.BOOLEAN;
+    isDictionaryOpen = column.type().typeId() != Type.TypeID.BOOLEAN;
   }
 
   /** Returns the size of the chunk so far, counting what is not yet encoded at its raw size. */

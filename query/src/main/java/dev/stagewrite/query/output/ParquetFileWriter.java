@@ -40,19 +40,12 @@ final class ParquetFileWriter {
   private long estimatedSizeBytes;
   private long retainedBytes;
 
-  /**
-   * An intermediate file is read once and whole, so it has no bounds, and its numbers are only
-   * bit-packed.
-   */
-  ParquetFileWriter(
-      ParquetSchema schema,
-      PageScratch scratch,
-      boolean isIntermediate,
-      boolean hasDeltaEncodings) {
+  ParquetFileWriter(ParquetSchema schema, PageScratch scratch, boolean hasDeltaEncodings) {
+
     this.schema = schema;
     columns =
         schema.getLeaves().stream()
-            .map(leaf -> new ColumnWriter(leaf, scratch, isIntermediate, hasDeltaEncodings))
+            .map(leaf -> new ColumnWriter(leaf, scratch, hasDeltaEncodings))
             .toList();
     statistics = schema.getLeaves().stream().map(ColumnStatistics::new).toList();
   }

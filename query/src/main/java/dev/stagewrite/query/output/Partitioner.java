@@ -49,7 +49,7 @@ final class Partitioner {
    * Returns the rows of each group in order, given the groups of consecutive rows from {@code
    * firstRow}.
    */
-  static int[][] groupRows(int[] groupOfRow, int groupCount, int firstRow) {
+  private static int[][] groupRows(int[] groupOfRow, int groupCount, int firstRow) {
     int[] sizes = new int[groupCount];
     for (int groupId : groupOfRow) {
       sizes[groupId]++;

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -82,15 +81,6 @@ public final class ResultWriter {
     encodeResult(engine, sql, options, MEMORY_LIMIT_BYTES, sink);
   }
 
-  /** Runs a prepared query, and encodes its result with the default encodings. */
-  public static void encodeResult(
-      ResultStream result,
-      PartitionSpec spec,
-      long targetFileSizeBytes,
-      Consumer<EncodedFile> sink) {
-    encodeResult(result, FileOptions.of(spec, targetFileSizeBytes), sink);
-  }
-
   /** Runs a prepared query, and encodes its result. */
   public static void encodeResult(
       ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
@@ -123,16 +113,6 @@ public final class ResultWriter {
     }
   }
 
-  /** Runs another kind of writer, which may retain as many bytes as its argument returns. */
-  static void runWithMemoryShare(Consumer<LongSupplier> writer) {
-    WRITER_COUNT.incrementAndGet();
-    try {
-      writer.accept(() -> MEMORY_LIMIT_BYTES / WRITER_COUNT.get());
-    } finally {
-      WRITER_COUNT.decrementAndGet();
-    }
-  }
-
   /**
    * Writes a chunk in slices, so that large values overshoot neither a page nor the target file
    * size.
@@ -159,9 +139,7 @@ public final class ResultWriter {
     ParquetFileWriter file =
         openFiles.computeIfAbsent(
             partition,
-            unused ->
-                new ParquetFileWriter(
-                    schema, scratch, /* isIntermediate= */ false, options.hasDeltaEncodings()));
+            unused -> new ParquetFileWriter(schema, scratch, options.hasDeltaEncodings()));
     retainedBytes -= file.getRetainedBytes();
     file.writeRows(readers, partitionRows);
     boolean isFull = file.hasReachedSize(options.targetFileSizeBytes());
