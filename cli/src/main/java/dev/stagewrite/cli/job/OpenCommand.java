@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -122,19 +123,24 @@ final class OpenCommand implements Callable<Integer> {
     WriteMode mode = query.getMode();
     List<String> partitionFields = query.getPartitionFields();
     Map<String, String> options =
-        Map.of(
-            BATCH_COUNT_OPTION,
-            String.valueOf(count),
-            "schema",
-            SchemaParser.toJson(columns),
-            "mode",
-            mode.getOptionValue(),
-            "partition-by",
-            partitionFields.toString());
+        new TreeMap<>(
+            Map.of(
+                BATCH_COUNT_OPTION,
+                String.valueOf(count),
+                "schema",
+                SchemaParser.toJson(columns),
+                "mode",
+                mode.getOptionValue(),
+                "partition-by",
+                partitionFields.toString()));
+    query.getProperties().forEach((key, value) -> options.put("property " + key, value));
     JobOpener.Planner planner =
         head ->
             JobDefinition.of(
-                mode, SchemaAssigner.assignDefinition(columns, partitionFields, mode, head), count);
+                    mode,
+                    SchemaAssigner.assignDefinition(columns, partitionFields, mode, head),
+                    count)
+                .withProperties(query.getProperties());
     JobOpener opener = new JobOpener(table);
     return shouldRestart
         ? opener.restartJob(query.resolveJobId(), options, planner)
