@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.parquet.BitmapColumn;
+import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.input.parquet.FieldNode;
 import dev.stagewrite.query.input.parquet.FileSelection;
 import dev.stagewrite.query.input.parquet.GeneratedColumn;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,12 +32,15 @@ import org.apache.parquet.format.SchemaElement;
  * NULL in the copies that have another one.
  */
 final class ColumnConversions {
+  private static final String DELETED_NAME = "stagewrite_is_deleted";
   private static final String ANY_NAME = "value";
 
   private final Map<String, SqlType> typesByName = new LinkedHashMap<>();
   private final Map<Representation, String> copyNames = new HashMap<>();
   private final Map<String, List<String>> expressionsByName = new HashMap<>();
   private final Set<String> computedNames = new HashSet<>();
+
+  private boolean hasDeletes;
 
   private record Representation(String name, List<SchemaElement> elements, String expression) {}
 
@@ -48,15 +54,15 @@ final class ColumnConversions {
   }
 
   /** Registers {@code field} as a file's representation of the column {@code name}. */
-  FileSelection.CopiedField addField(String name, ParquetField field) {
+  FileSelection.CopiedField addField(String name, ParquetField field, DefaultValue defaults) {
     SqlType type = requireNonNull(typesByName.get(name));
     FieldNode node = field.node();
-    if (node.needsConversion(type)) {
+    if (node.needsConversion(type, defaults)) {
       computedNames.add(name);
     }
     List<SchemaElement> elements = node.toElements(ANY_NAME, type);
     elements.get(0).unsetRepetition_type();
-    String copyName = chooseName(name, elements, value -> node.formatValue(value, type));
+    String copyName = chooseName(name, elements, value -> node.formatValue(value, type, defaults));
     return new FileSelection.CopiedField(field, node.toElements(copyName, type));
   }
 
@@ -64,6 +70,12 @@ final class ColumnConversions {
   GeneratedColumn addGeneratedColumn(String name, Function<String, GeneratedColumn> createColumn) {
     SchemaElement element = createColumn.apply(ANY_NAME).toElement().setRepetition_type(null);
     return createColumn.apply(chooseName(name, List.of(element), value -> value));
+  }
+
+  /** Returns the column that hides {@code deletedRows}. Every copy of the input must have one. */
+  GeneratedColumn addDeletedRows(BitSet deletedRows) {
+    hasDeletes = true;
+    return new BitmapColumn(DELETED_NAME, deletedRows);
   }
 
   private String chooseName(
@@ -100,7 +112,11 @@ final class ColumnConversions {
           (unconvertedNames.contains(name) ? "" : formatValue(name) + " AS ")
               + Sql.quoteIdentifier(name));
     }
-    return "SELECT " + selectList + " FROM " + sourceSql;
+    return "SELECT "
+        + selectList
+        + " FROM "
+        + sourceSql
+        + (hasDeletes ? " WHERE NOT " + DELETED_NAME : "");
   }
 
   private String formatValue(String name) {

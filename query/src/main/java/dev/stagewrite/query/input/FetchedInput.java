@@ -39,6 +39,7 @@ public final class FetchedInput implements AutoCloseable {
 
   FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
     this.fetcher = fetcher;
+    fetcher.getDeleteEngines().addReference();
     this.input = input;
     this.columnNames = columnNames;
     conversions =
@@ -200,6 +201,9 @@ public final class FetchedInput implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    if (!isClosed) {
+      fetcher.getDeleteEngines().removeReference();
+    }
     isClosed = true;
     files.forEach(ScratchFile::close);
     files.clear();

@@ -1,9 +1,12 @@
 package dev.stagewrite.query.input;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.input.parquet.FieldNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.TypeUtil;
@@ -17,19 +20,32 @@ import org.jspecify.annotations.Nullable;
  * @param idsByName the ids of top-level columns, for imported files that have no field ids
  * @param nestedPartitionIds the ids of nested fields that are identity partition sources, by their
  *     full names; null if there are none
+ * @param defaults the initial defaults of the columns, as its children; null if there are none
+ * @param equalitySchemas the JSON Iceberg schema of each set of fields that equality deletes
+ *     compare
  */
 public record FieldMapping(
     Map<Integer, String> namesById,
     Map<String, Integer> idsByName,
-    @Nullable Map<String, Integer> nestedPartitionIds) {
+    @Nullable Map<String, Integer> nestedPartitionIds,
+    @Nullable DefaultValue defaults,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> equalitySchemas) {
   /**
    * Marks a column of {@code idsByName} whose nested fields changed, so that their names prove
    * nothing.
    */
   static final int UNMATCHABLE_ID = -1;
 
+  /** Replaces the map that JSON omits by an empty one. */
+  public FieldMapping {
+    equalitySchemas = Objects.requireNonNullElse(equalitySchemas, Map.of());
+  }
+
   static FieldMapping of(
-      Schema schema, Map<String, Integer> idsByName, Map<String, Integer> nestedPartitionIds) {
+      Schema schema,
+      Map<String, Integer> idsByName,
+      Map<String, Integer> nestedPartitionIds,
+      Map<String, String> equalitySchemas) {
     Map<Integer, Integer> parentIds = TypeUtil.indexParents(schema.asStruct());
     Map<Integer, String> namesById = new TreeMap<>();
     TypeUtil.indexById(schema.asStruct())
@@ -41,7 +57,11 @@ public record FieldMapping(
                   parentId == null || schema.findType(parentId).isStructType() ? field.name() : "");
             });
     return new FieldMapping(
-        namesById, idsByName, nestedPartitionIds.isEmpty() ? null : nestedPartitionIds);
+        namesById,
+        idsByName,
+        nestedPartitionIds.isEmpty() ? null : nestedPartitionIds,
+        IcebergTypes.findDefaults(schema.asStruct(), null),
+        equalitySchemas);
   }
 
   /** Refuses a file whose nested field would have to be filled in from its partition value. */

@@ -11,6 +11,7 @@ import dev.stagewrite.query.input.parquet.SequenceColumn;
 import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,35 +25,25 @@ final class FileSelector {
       new ConstantColumn("stagewrite_placeholder", null);
 
   private final PinnedInput input;
+  private final boolean hasDeletes;
   private final ColumnConversions conversions;
   private final List<RangeFilter> filters;
 
   FileSelector(PinnedInput input, ColumnConversions conversions) {
     this.input = input;
+    hasDeletes = input.files().stream().anyMatch(file -> file.deletes() != null);
     this.conversions = conversions;
     this.filters = RangeFilter.parseFilters(input.filters(), input.columns());
   }
 
-  FileSelection selectParts(InputFile file, ParquetFooter footer) {
+  /** Returns empty if no row group is needed. */
+  Optional<FileSelection> selectParts(InputFile file, ParquetFooter footer, BitSet deletedRows) {
     Map<String, ParquetField> fieldsByName;
     try {
       fieldsByName = matchFields(file, footer);
     } catch (IOException e) {
       throw ParquetFooter.createCorruptException(file.location(), e);
     }
-    List<FileSelection.CopiedField> fields = new ArrayList<>();
-    List<GeneratedColumn> generatedColumns = new ArrayList<>();
-    conversions
-        .listNames()
-        .forEach(
-            name -> {
-              ParquetField field = fieldsByName.get(SqlTypes.foldName(name));
-              if (field != null) {
-                fields.add(conversions.addField(name, adaptField(file, field)));
-              } else {
-                generateColumn(file, footer, name).ifPresent(generatedColumns::add);
-              }
-            });
     List<Integer> rowGroupIndexes = new ArrayList<>();
     for (int index = 0; index < footer.getMetadata().getRow_groupsSize(); index++) {
       RowGroup rowGroup = footer.getMetadata().getRow_groups().get(index);
@@ -62,19 +53,46 @@ final class FileSelector {
         rowGroupIndexes.add(index);
       }
     }
-    return new FileSelection(
-        footer,
-        rowGroupIndexes,
-        fields,
-        fields.isEmpty() && generatedColumns.isEmpty() ? List.of(PLACEHOLDER) : generatedColumns);
+    if (rowGroupIndexes.isEmpty()) {
+      return Optional.empty();
+    }
+    List<FileSelection.CopiedField> fields = new ArrayList<>();
+    List<GeneratedColumn> generatedColumns = new ArrayList<>();
+    conversions
+        .listNames()
+        .forEach(
+            name -> {
+              ParquetField field = fieldsByName.get(SqlTypes.foldName(name));
+              if (field != null) {
+                fields.add(
+                    conversions.addField(name, adaptField(file, field), input.getDefault(name)));
+              } else {
+                generateColumn(file, footer, name).ifPresent(generatedColumns::add);
+              }
+            });
+    if (hasDeletes) {
+      generatedColumns.add(conversions.addDeletedRows(deletedRows));
+    }
+    return Optional.of(
+        new FileSelection(
+            footer,
+            rowGroupIndexes,
+            fields,
+            fields.isEmpty() && generatedColumns.isEmpty()
+                ? List.of(PLACEHOLDER)
+                : generatedColumns));
   }
 
   private Optional<GeneratedColumn> generateColumn(
       InputFile file, ParquetFooter footer, String name) {
-    if (file.partitionValues().containsKey(name)) {
+    if (name.equals(DeletedRows.ROW_INDEX_NAME)) {
       return Optional.of(
-          conversions.addGeneratedColumn(
-              name, copyName -> new ConstantColumn(copyName, file.partitionValues().get(name))));
+          conversions.addGeneratedColumn(name, copyName -> new SequenceColumn(copyName, 0, 1)));
+    }
+    String text = file.partitionValues().getOrDefault(name, input.getDefault(name).text());
+    if (text != null || file.partitionValues().containsKey(name)) {
+      return Optional.of(
+          conversions.addGeneratedColumn(name, copyName -> new ConstantColumn(copyName, text)));
     }
     return footer
         .getWriterMetadata()

@@ -11,12 +11,10 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +22,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -44,9 +44,6 @@ import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.transforms.Transforms;
-import org.apache.iceberg.types.Type;
-import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. It reads manifests only: no footer and no listing. */
@@ -83,12 +80,13 @@ public final class IcebergSource implements InputSource {
   private final FileIO fileIo;
   private final BucketIndex bucketIndex = new BucketIndex();
   private final List<ManifestFile> manifests;
+  private final @Nullable IcebergDeletes deletes;
 
   private record SequencedFile(long sequenceNumber, InputFile file) {}
 
   /**
    * Opens a snapshot, which is null for a table that never had one. The current snapshot is read
-   * with the current schema, and any other with its own. Delete files are refused.
+   * with the current schema, and any other with its own.
    */
   public IcebergSource(
       Environment environment,
@@ -114,26 +112,57 @@ public final class IcebergSource implements InputSource {
           "Table %s has columns whose names differ only in case", location);
     }
     fileIo = new StoreFileIo(environment.store());
-    manifests =
+    List<ManifestFile> allManifests =
         snapshot == null
             ? List.of()
             : snapshot.allManifests(fileIo).stream()
                 .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
                 .sorted(Comparator.comparingLong(manifest -> getCommitMillis(metadata, manifest)))
                 .toList();
-    for (ManifestFile manifest : manifests) {
-      if (manifest.content() != ManifestContent.DATA) {
-        throw StagewriteException.ofInvalidInput(
-            "Table %s has delete files (manifest %s), which are not supported. Compact the table first",
-            location, manifest.path());
-      }
-    }
+    manifests =
+        allManifests.stream()
+            .filter(manifest -> manifest.content() == ManifestContent.DATA)
+            .toList();
+    List<ManifestFile> deleteManifests =
+        allManifests.stream()
+            .filter(manifest -> manifest.content() != ManifestContent.DATA)
+            .toList();
     if (snapshot != null) {
       checkFileCount(
           String.valueOf(snapshot.manifestListLocation()),
           countLiveFiles(manifests),
           findTotal(SnapshotSummary.TOTAL_DATA_FILES_PROP));
+      checkFileCount(
+          String.valueOf(snapshot.manifestListLocation()),
+          countLiveFiles(deleteManifests),
+          findTotal(SnapshotSummary.TOTAL_DELETE_FILES_PROP));
     }
+    environment.parallelism().forEach(deleteManifests, this::checkDeleteManifest);
+    deletes =
+        snapshot == null || deleteManifests.isEmpty()
+            ? null
+            : new IcebergDeletes(metadata, snapshot, fileIo);
+  }
+
+  private void checkDeleteManifest(ManifestFile manifest) {
+    try (ManifestReader<DeleteFile> reader =
+        ManifestFiles.readDeleteManifest(manifest, fileIo, metadata.specsById())
+            .select(List.of("file_path"))) {
+      checkFileCount(
+          manifest.path(),
+          StreamSupport.stream(reader.spliterator(), false).count(),
+          countLiveFiles(List.of(manifest)));
+    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+      throw createManifestException(manifest, e);
+    }
+  }
+
+  private static StagewriteException createManifestException(
+      ManifestFile manifest, Exception cause) {
+    return new StagewriteException(
+        ErrorCode.INVALID_INPUT,
+        "Cannot read manifest " + manifest.path() + ": " + cause.getMessage(),
+        cause);
   }
 
   /** Orders the appends of format version 1, which has no sequence numbers. */
@@ -167,7 +196,7 @@ public final class IcebergSource implements InputSource {
       String path, @Nullable Long fileCount, @Nullable Long expectedCount) {
     if (fileCount != null && expectedCount != null && fileCount < expectedCount) {
       throw StagewriteException.ofInvalidInput(
-          "%s is corrupt: it lists %d data files; expected %d", path, fileCount, expectedCount);
+          "%s is corrupt: it lists %d files; expected %d", path, fileCount, expectedCount);
     }
   }
 
@@ -262,7 +291,8 @@ public final class IcebergSource implements InputSource {
         FieldMapping.of(
             schema,
             IcebergNameMapping.readColumnIds(metadata, schema),
-            findNestedPartitionIds(specs.values())));
+            findNestedPartitionIds(specs.values()),
+            deletes == null ? Map.of() : deletes.getEqualitySchemas()));
   }
 
   private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {
@@ -312,7 +342,7 @@ public final class IcebergSource implements InputSource {
             (index, column) ->
                 values.put(
                     column,
-                    formatValue(
+                    IcebergTypes.formatValue(
                         schema.findType(column), file.partition().get(index, Object.class))));
         Location fileLocation = parseLocation(file.location());
         bucketRecorder.accept(fileLocation, file.partition());
@@ -327,15 +357,13 @@ public final class IcebergSource implements InputSource {
                     null,
                     null,
                     Objects.requireNonNullElse(file.splitOffsets(), List.of()),
-                    null)));
+                    null,
+                    deletes == null ? null : deletes.findDeletes(file.location()))));
       }
       checkFileCount(manifest.path(), fileCount, countLiveFiles(List.of(manifest)));
       return files;
     } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "Cannot read manifest " + manifest.path() + ": " + e.getMessage(),
-          e);
+      throw createManifestException(manifest, e);
     }
   }
 
@@ -347,13 +375,5 @@ public final class IcebergSource implements InputSource {
     return path.startsWith("s3://") || path.startsWith("file:///")
         ? new Location(path)
         : Location.parse(path);
-  }
-
-  /** Returns text that DuckDB casts to the value, and that differs for different values. */
-  private static @Nullable String formatValue(Type type, @Nullable Object value) {
-    if (value instanceof ByteBuffer buffer) {
-      return HexFormat.of().withPrefix("\\x").formatHex(ByteBuffers.toByteArray(buffer));
-    }
-    return value == null ? null : Transforms.identity().toHumanString(type, value);
   }
 }

@@ -2,12 +2,20 @@ package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.type.SqlType;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
 
 /** Maps Iceberg types to the DuckDB types in which inputs are read. */
 final class IcebergTypes {
@@ -20,16 +28,13 @@ final class IcebergTypes {
   }
 
   private static SqlType toSqlType(Types.NestedField field) {
-    if (field.initialDefaultLiteral() != null) {
-      throw StagewriteException.ofInvalidInput(
-          "Iceberg field '%s' has a default value, which is not supported", field.name());
-    }
     Type type = field.type();
     return switch (type.typeId()) {
-      case BOOLEAN, INTEGER, FLOAT, DOUBLE, DATE, TIME, UUID -> SqlType.parse(type.typeId().name());
+      case BOOLEAN, INTEGER, FLOAT, DOUBLE, DATE, TIME, UUID, VARIANT ->
+          SqlType.parse(type.typeId().name());
       case LONG -> SqlType.BIGINT;
       case STRING -> SqlType.VARCHAR;
-      case BINARY, FIXED -> SqlType.BLOB;
+      case BINARY, FIXED, GEOMETRY, GEOGRAPHY -> SqlType.BLOB;
       case DECIMAL ->
           SqlType.ofDecimal(
               ((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
@@ -37,6 +42,12 @@ final class IcebergTypes {
           ((Types.TimestampType) type).shouldAdjustToUTC()
               ? SqlType.TIMESTAMPTZ
               : SqlType.TIMESTAMP;
+      case TIMESTAMP_NANO ->
+          SqlType.of(
+              ((Types.TimestampNanoType) type).shouldAdjustToUTC()
+                  ? SqlType.Kind.TIMESTAMPTZ_NS
+                  : SqlType.Kind.TIMESTAMP_NS);
+      case UNKNOWN -> SqlType.NULL;
       case LIST -> SqlType.ofList(toSqlType(type.asListType().fields().get(0)));
       case MAP ->
           SqlType.ofMap(
@@ -51,5 +62,29 @@ final class IcebergTypes {
           throw StagewriteException.ofInvalidInput(
               "Iceberg field '%s' has type %s, which is not supported", field.name(), type);
     };
+  }
+
+  /** Returns {@code value} and the initial defaults within {@code type}; null if all are NULL. */
+  static @Nullable DefaultValue findDefaults(Type type, @Nullable Object value) {
+    Map<String, DefaultValue> children = new TreeMap<>();
+    if (type.isNestedType()) {
+      for (Types.NestedField field : type.asNestedType().fields()) {
+        DefaultValue child = findDefaults(field.type(), field.initialDefault());
+        if (child != null) {
+          children.put(field.name(), child);
+        }
+      }
+    }
+    return value == null && children.isEmpty()
+        ? null
+        : new DefaultValue(formatValue(type, value), children);
+  }
+
+  /** Returns text that DuckDB casts to the value, and that differs for different values. */
+  static @Nullable String formatValue(Type type, @Nullable Object value) {
+    if (value instanceof ByteBuffer buffer) {
+      return HexFormat.of().withPrefix("\\x").formatHex(ByteBuffers.toByteArray(buffer));
+    }
+    return value == null ? null : Transforms.identity().toHumanString(type, value);
   }
 }

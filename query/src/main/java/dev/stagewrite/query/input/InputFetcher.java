@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +35,7 @@ public final class InputFetcher {
 
   private final Environment environment;
   private final Path scratchRoot;
+  private final DeleteEnginePool deleteEngines;
   private final Function<String, Location> attachments;
 
   /**
@@ -47,6 +49,7 @@ public final class InputFetcher {
     this.environment = environment;
     this.scratchRoot = scratchRoot;
     this.attachments = attachments;
+    deleteEngines = new DeleteEnginePool(scratchRoot);
   }
 
   /** Creates a fetcher for inputs that are not CSV. */
@@ -57,6 +60,14 @@ public final class InputFetcher {
         name -> {
           throw new IllegalStateException("No plan holds attachment " + name);
         });
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  DeleteEnginePool getDeleteEngines() {
+    return deleteEngines;
   }
 
   Path getScratchRoot() {
@@ -93,13 +104,14 @@ public final class InputFetcher {
             input.files().subList(start, Math.min(start + windowFileCount, input.files().size()));
         List<Optional<ParquetFooter>> footers =
             environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
+        List<BitSet> bitmaps = DeletedRows.readBitmaps(this, input.withFiles(files));
         List<FileSelection> selections = new ArrayList<>();
         for (int index = 0; index < files.size(); index++) {
           InputFile file = files.get(index);
+          BitSet deletedRows = bitmaps.get(index);
           footers
               .get(index)
-              .map(footer -> selector.selectParts(file, footer))
-              .filter(selection -> !selection.rowGroupIndexes().isEmpty())
+              .flatMap(footer -> selector.selectParts(file, footer, deletedRows))
               .ifPresent(selections::add);
         }
         copySelections(selections, fetched);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowGroupOffsets where the row groups start, if known; used to split, and not stored
  * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV
  *     file
+ * @param deletes null unless an Iceberg delete file applies to the file
  */
 public record InputFile(
     Location location,
@@ -29,7 +30,11 @@ public record InputFile(
     @Nullable Range byteRange,
     @Nullable Range rowGroupRange,
     @JsonIgnore List<Long> rowGroupOffsets,
-    @Nullable String attachmentName) {
+    @Nullable String attachmentName,
+    @Nullable Deletes deletes) {
+  /** The delete files of a data file, whose position deletes refer to it as {@code path}. */
+  public record Deletes(String path, List<InputDelete> files) {}
+
   /** The {@code length} positions from {@code start}. */
   public record Range(long start, long length) {
     boolean contains(long position) {
@@ -41,6 +46,28 @@ public record InputFile(
   public InputFile {
     partitionValues = Objects.requireNonNullElse(partitionValues, Map.of());
     rowGroupOffsets = Objects.requireNonNullElse(rowGroupOffsets, List.of());
+  }
+
+  /** Describes a file without deletes. */
+  public InputFile(
+      Location location,
+      long sizeBytes,
+      @Nullable String etag,
+      Map<String, @Nullable String> partitionValues,
+      @Nullable Range byteRange,
+      @Nullable Range rowGroupRange,
+      List<Long> rowGroupOffsets,
+      @Nullable String attachmentName) {
+    this(
+        location,
+        sizeBytes,
+        etag,
+        partitionValues,
+        byteRange,
+        rowGroupRange,
+        rowGroupOffsets,
+        attachmentName,
+        null);
   }
 
   /** Describes a whole file without partition values. */
@@ -58,7 +85,27 @@ public record InputFile(
         byteRange,
         rowGroupRange,
         rowGroupOffsets,
-        attachmentName);
+        attachmentName,
+        deletes);
+  }
+
+  /** Returns the same file with other deletes. */
+  public InputFile withDeletes(@Nullable Deletes otherDeletes) {
+    return new InputFile(
+        location,
+        sizeBytes,
+        etag,
+        partitionValues,
+        byteRange,
+        rowGroupRange,
+        rowGroupOffsets,
+        attachmentName,
+        otherDeletes);
+  }
+
+  /** Returns the delete files that apply, ordered by location. */
+  public List<InputDelete> listDeletes() {
+    return deletes == null ? List.of() : deletes.files();
   }
 
   /** Selects the row groups that start in the given bytes. */
@@ -71,7 +118,8 @@ public record InputFile(
         new Range(offset, length),
         rowGroupRange,
         rowGroupOffsets.stream().filter(new Range(offset, length)::contains).toList(),
-        attachmentName);
+        attachmentName,
+        deletes);
   }
 
   /** Selects {@code count} row groups from {@code firstIndex}. */
@@ -84,7 +132,8 @@ public record InputFile(
         byteRange,
         new Range(firstIndex, count),
         List.of(),
-        attachmentName);
+        attachmentName,
+        deletes);
   }
 
   /** Returns the size of the byte range, or else of the file. */

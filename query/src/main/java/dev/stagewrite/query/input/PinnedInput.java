@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ public record PinnedInput(
         IcebergTypes.toColumns(schema),
         files,
         List.of(),
-        FieldMapping.of(schema, Map.of(), Map.of()));
+        FieldMapping.of(schema, Map.of(), Map.of(), Map.of()));
   }
 
   /** Returns the number of bytes that the files cover. */
@@ -72,5 +73,11 @@ public record PinnedInput(
         columns.stream()
             .map(column -> new SqlType.Field(column.name(), SqlType.parse(column.type())))
             .toList());
+  }
+
+  /** Returns the value of a column in the files that lack it. */
+  public DefaultValue getDefault(String columnName) {
+    DefaultValue defaults = fieldMapping == null ? null : fieldMapping.defaults();
+    return defaults == null ? DefaultValue.NULL : defaults.getChild(columnName);
   }
 }

@@ -172,10 +172,7 @@ public final class SqlType {
   /** Returns the type of the child that has {@code name}, ignoring case. */
   public Optional<SqlType> findChildType(String name) {
     return children.stream()
-        .filter(
-            child ->
-                child.name().equalsIgnoreCase(name)
-                    && SqlTypes.foldName(child.name()).equals(SqlTypes.foldName(name)))
+        .filter(child -> SqlTypes.isSameName(child.name(), name))
         .map(Field::type)
         .findFirst();
   }

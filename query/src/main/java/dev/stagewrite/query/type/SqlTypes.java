@@ -25,6 +25,11 @@ public final class SqlTypes {
     return new String(characters);
   }
 
+  /** Returns whether DuckDB takes two names for the same identifier. */
+  public static boolean isSameName(String left, String right) {
+    return left.equalsIgnoreCase(right) && foldName(left).equals(foldName(right));
+  }
+
   /** Returns {@code type} with microseconds in place of nanoseconds, at every depth. */
   public static SqlType removeNanoseconds(SqlType type) {
     return switch (type.getKind()) {

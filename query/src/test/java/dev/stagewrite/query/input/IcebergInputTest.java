@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -85,23 +84,6 @@ class IcebergInputTest extends IcebergTestBase {
   }
 
   @Test
-  void refusesDeleteFiles() throws IOException {
-    appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
-    table
-        .newRowDelta()
-        .addDeletes(
-            FileMetadata.deleteFileBuilder(table.spec())
-                .ofEqualityDeletes(1)
-                .withPath("deletes.parquet")
-                .withFileSizeInBytes(1)
-                .withRecordCount(1)
-                .withPartitionPath("day=2027-01-01")
-                .build())
-        .commit();
-    assertThatThrownBy(this::exportTable).hasMessageContaining("delete files");
-  }
-
-  @Test
   void refusesTruncatedManifest() throws IOException {
     appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
     InputSource source = exportTable();
@@ -127,10 +109,32 @@ class IcebergInputTest extends IcebergTestBase {
   }
 
   @Test
-  void refusesInitialDefaultsAndUnknownFormatVersions() throws IOException {
+  void readsDefaultsAndTypesOfFormatVersion3() throws IOException {
     createTable(table.spec(), 3);
-    table.updateSchema().addColumn("rate", Types.IntegerType.get(), Literal.of(7)).commit();
-    assertThatThrownBy(this::exportTable).hasMessageContainingAll("rate", "default value");
+    appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
+    table
+        .updateSchema()
+        .addColumn("rate", Types.IntegerType.get(), Literal.of(7))
+        .addColumn("nanos", Types.TimestampNanoType.withoutZone())
+        .addColumn("nothing", Types.UnknownType.get())
+        .addColumn("stops", "dock", Types.StringType.get(), Literal.of("it's"))
+        .commit();
+    appendFile(
+        fixture.writeParquet(
+            "table/data/2.parquet",
+            "SELECT NULL::INT AS rate, make_timestamp_ns(1999) AS nanos",
+            "FIELD_IDS {rate: 9, nanos: 10}"),
+        DataFiles.builder(table.spec()).withPartitionPath("day=2027-01-01"));
+    exportTable();
+    assertThat(
+            fixture.queryInput(
+                METADATA_FILE, "SELECT rate, stops[1].dock, nanos, \"nothing\" FROM t"))
+        .containsExactly("7|it's|NULL|NULL", "NULL|NULL|1970-01-01 00:00:00.000001999|NULL");
+    assertThat(readRows(createFilter("rate", "EQ", "7"))).hasSize(1);
+  }
+
+  @Test
+  void refusesUnknownFormatVersion() throws IOException {
     TableMetadata version4 =
         TableMetadata.newTableMetadata(
             SCHEMA,

@@ -7,17 +7,14 @@ import dev.stagewrite.query.type.SqlType.Kind;
 import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
@@ -164,61 +161,74 @@ public record FieldNode(
   }
 
   /** Returns whether a cast alone cannot convert the copy's values to {@code target}. */
-  public boolean needsConversion(SqlType target) {
+  public boolean needsConversion(SqlType target, DefaultValue defaults) {
     if (leaf != null) {
       return leaf.needsConversion(target);
     }
+    boolean hasSharedField = false;
+    for (SqlType.Field field : target.getChildren()) {
+      FieldNode child = findChild(field.name());
+      DefaultValue childDefault = defaults.getChild(field.name());
+      if (child == null
+          ? childDefault.text() != null
+          : child.needsConversion(field.type(), childDefault)) {
+        return true;
+      }
+      hasSharedField |= child != null;
+    }
     // DuckDB casts a struct only to one that shares a field with it.
-    return (kind == Kind.STRUCT
-            && target.getKind() == kind
-            && children.stream().allMatch(child -> target.findChildType(child.name()).isEmpty()))
-        || IntStream.range(0, children.size())
-            .anyMatch(index -> children.get(index).needsConversion(getChildTarget(index, target)));
+    return target.getKind() == Kind.STRUCT && kind == Kind.STRUCT && !hasSharedField;
+  }
+
+  private @Nullable FieldNode findChild(String childName) {
+    for (int index = 0; index < children.size(); index++) {
+      if (SqlTypes.isSameName(getChildName(index), childName)) {
+        return children.get(index);
+      }
+    }
+    return null;
   }
 
   /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
-  public String formatValue(String value, SqlType target) {
+  public String formatValue(String value, SqlType target, DefaultValue defaults) {
     if (leaf != null) {
       return leaf.formatValue(value, target);
     }
-    if (!needsConversion(target)) {
+    if (!needsConversion(target, defaults)) {
       return value;
     }
     return switch (kind) {
       case LIST ->
-          "list_transform("
-              + value
-              + ", lambda item: "
-              + children.get(0).formatValue("item", getChildTarget(0, target))
-              + ")";
+          "list_transform(%s, lambda item: %s)"
+              .formatted(
+                  value,
+                  children
+                      .get(0)
+                      .formatValue(
+                          "item", getChildTarget(0, target), defaults.getChild("element")));
       case MAP ->
-          "map_from_entries(list_transform(map_entries("
-              + value
-              + "), lambda item: "
-              + formatStruct("item", target)
-              + "))";
-      default -> "CASE WHEN " + value + " IS NOT NULL THEN " + formatStruct(value, target) + " END";
+          "map_from_entries(list_transform(map_entries(%s), lambda item: %s))"
+              .formatted(value, formatStruct("item", target, defaults));
+      default ->
+          "CASE WHEN %s IS NOT NULL THEN %s END"
+              .formatted(value, formatStruct(value, target, defaults));
     };
   }
 
-  private String formatStruct(String value, SqlType target) {
-    Map<String, String> values = new HashMap<>();
-    for (int index = 0; index < children.size(); index++) {
-      String childName = getChildName(index);
-      values.put(
-          SqlTypes.foldName(childName),
-          children
-              .get(index)
-              .formatValue(
-                  "struct_extract(" + value + ", " + Sql.quoteLiteral(childName) + ")",
-                  getChildTarget(index, target)));
+  private String formatStruct(String value, SqlType target, DefaultValue defaults) {
+    StringJoiner fields = new StringJoiner(", ", "{", "}");
+    for (SqlType.Field field : target.getChildren()) {
+      FieldNode child = findChild(field.name());
+      DefaultValue childDefault = defaults.getChild(field.name());
+      String key = Sql.quoteLiteral(field.name());
+      fields.add(
+          key
+              + ": "
+              + (child != null
+                  ? child.formatValue(
+                      "struct_extract(" + value + ", " + key + ")", field.type(), childDefault)
+                  : childDefault.text() == null ? "NULL" : Sql.quoteLiteral(childDefault.text())));
     }
-    return target.getChildren().stream()
-        .map(
-            field ->
-                Sql.quoteLiteral(field.name())
-                    + ": "
-                    + values.getOrDefault(SqlTypes.foldName(field.name()), "NULL"))
-        .collect(Collectors.joining(", ", "{", "}"));
+    return fields.toString();
   }
 }

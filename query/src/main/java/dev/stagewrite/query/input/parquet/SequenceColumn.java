@@ -5,15 +5,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 
 /** A BIGINT column whose value is {@code start + step * rowIndex}. */
 public record SequenceColumn(String name, long start, long step) implements GeneratedColumn {
@@ -50,27 +45,8 @@ public record SequenceColumn(String name, long start, long step) implements Gene
       writeZigZag(step, page);
       page.write(0); // The bit width: every delta is the block's minimum.
     }
-    long offset = outputOffset + output.size();
-    Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, page.size(), page.size())
-            .setData_page_header(
-                new DataPageHeader(
-                    Math.toIntExact(rowCount),
-                    Encoding.DELTA_BINARY_PACKED,
-                    Encoding.RLE,
-                    Encoding.RLE)),
-        output);
-    page.writeTo(output);
-    long sizeBytes = outputOffset + output.size() - offset;
-    return new ColumnMetaData(
-        Type.INT64,
-        List.of(Encoding.DELTA_BINARY_PACKED),
-        List.of(name),
-        CompressionCodec.UNCOMPRESSED,
-        rowCount,
-        sizeBytes,
-        sizeBytes,
-        offset);
+    return writeOnlyPage(
+        page.toByteArray(), Encoding.DELTA_BINARY_PACKED, rowCount, output, outputOffset);
   }
 
   private static void writeZigZag(long value, ByteArrayOutputStream output) {
