@@ -10,11 +10,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** JSON encoding of messages and of versioned stored records. */
+/** JSON encoding of messages. {@link RecordFormat} encodes stored records. */
 public final class Json {
-  /** The version that this release writes into every stored record. */
-  public static final int FORMAT_VERSION = 1;
-
   /** The shared mapper. It omits null properties and ignores unknown ones. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -31,8 +28,6 @@ public final class Json {
       MAPPER.reader().with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private Json() {}
-
-  private record Envelope<T>(int formatVersion, T value) {}
 
   /** Encodes a value as UTF-8 JSON. */
   public static byte[] encodeValue(Object value) {
@@ -81,33 +76,5 @@ public final class Json {
         ErrorCode.CORRUPT_DATA,
         "Record " + source + " is corrupt: " + failure.getMessage(),
         failure);
-  }
-
-  /** Encodes a stored record as {@code {"formatVersion": 1, "value": ...}}. */
-  public static byte[] encodeRecord(Object value) {
-    return encodeValue(new Envelope<>(FORMAT_VERSION, value));
-  }
-
-  /** Decodes a stored record. The error for a corrupt or newer record names {@code source}. */
-  public static <T> T decodeRecord(byte[] content, Class<T> type, Object source) {
-    try {
-      JsonNode envelope = MAPPER.readTree(content);
-      JsonNode formatVersion = envelope.required("formatVersion");
-      if (formatVersion.intValue() != FORMAT_VERSION) {
-        throw StagewriteException.of(
-            ErrorCode.FAILURE,
-            "Record %s has formatVersion=%s, but this release reads formatVersion=%d",
-            source,
-            formatVersion,
-            FORMAT_VERSION);
-      }
-      if (!envelope.hasNonNull("value")) {
-        throw new IOException("the record has no value");
-      }
-      return MAPPER.treeToValue(envelope.get("value"), type);
-    } catch (IOException | IllegalArgumentException e) {
-      throw new StagewriteException(
-          ErrorCode.FAILURE, "Record " + source + " is corrupt: " + e.getMessage(), e);
-    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.stagewrite.cli.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.job.CommitResult;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +13,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status committed, rolled_back or staged
  * @param version null unless the job is committed
+ * @param isAlreadyCommitted whether the job had been published before it was submitted
  */
 record JobReport(
     String jobId,
     String status,
     @Nullable Long version,
+    boolean isAlreadyCommitted,
     int batchCount,
     long rowCount,
+    @Nullable Long removedRowCount,
     long fileCount,
     long sizeBytes,
-    int replayCount) {
+    int replayCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   /**
    * Shows a progress bar while {@code wait} runs, and returns the report of the progress that it
    * returns.
@@ -33,11 +39,14 @@ record JobReport(
           progress.key().jobId(),
           progress.phase().name().toLowerCase(Locale.ROOT),
           result == null ? null : result.version(),
+          progress.isAlreadyCommitted(),
           progress.batchCount(),
           progress.rowCount(),
+          result == null ? null : result.removedRowCount(),
           progress.fileCount(),
           progress.sizeBytes(),
-          progress.replayCount());
+          progress.replayCount(),
+          progress.warnings());
     }
   }
 }

@@ -4,7 +4,9 @@ import dev.stagewrite.cluster.api.JobProgress;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,6 +28,7 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
   private final PrintStream stream;
   private final boolean isTerminal;
   private final LongSupplier nanoClock;
+  private final Set<String> printedWarnings = new HashSet<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
   private JobProgress.@Nullable Phase printedPhase;
   private long printedAtNanos;
@@ -50,6 +53,11 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
 
   @Override
   public void accept(JobProgress progress) {
+    for (String warning : progress.warnings()) {
+      if (printedWarnings.add(warning)) {
+        stream.println((isTerminal ? "\r\033[K" : "") + "warning: " + warning);
+      }
+    }
     long nowNanos = nanoClock.getAsLong();
     if (progress.batchCount() > 0) {
       samples.add(new Sample(nowNanos, progress.stagedBatchCount(), progress.sizeBytes()));

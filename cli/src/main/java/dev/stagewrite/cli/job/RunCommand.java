@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.job;
 
+import dev.stagewrite.cli.common.LimitOptions;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.api.InjectedFaults;
@@ -44,6 +45,21 @@ public final class RunCommand implements Callable<Integer> {
   private boolean skipsCommit;
 
   @Option(
+      names = "--restart",
+      description =
+          "Plans an open job again on the current inputs; nothing that it staged is published.")
+  private boolean shouldRestart;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description =
+          "A job with a higher number takes slots first, and preempts others (default 0).")
+  private int priority;
+
+  @Mixin private LimitOptions limits;
+
+  @Option(
       names = "--slots",
       paramLabel = "COUNT",
       description =
@@ -85,7 +101,11 @@ public final class RunCommand implements Callable<Integer> {
     InjectedFaults faults =
         new InjectedFaults(
             replayFraction, zombieCount, delayFraction, Units.parseDuration(delay).toMillis());
-    JobSubmission submission = new JobSubmission(query.toRequest(), !skipsCommit, faults);
+    JobSubmission submission =
+        new JobSubmission(query.toRequest(), !skipsCommit, faults)
+            .withRestart(shouldRestart)
+            .withPriority(priority)
+            .withLimits(limits.toLimits());
     if (client.isPresent()) {
       runSubmission(client.get(), submission);
       return 0;

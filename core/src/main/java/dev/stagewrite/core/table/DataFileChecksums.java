@@ -1,6 +1,6 @@
 package dev.stagewrite.core.table;
 
-import dev.stagewrite.core.Json;
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import java.util.HexFormat;
@@ -55,7 +55,9 @@ public final class DataFileChecksums {
             .getObject(file)
             .map(
                 object ->
-                    Json.decodeRecord(object.content(), ChecksumFile.class, file).crc32cByName())
+                    RecordFormat.of("checksums", ChecksumFile.class, 1)
+                        .decodeRecord(object.content(), file)
+                        .crc32cByName())
             .orElse(Map.of()));
   }
 
