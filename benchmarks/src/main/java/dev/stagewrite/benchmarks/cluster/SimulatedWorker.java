@@ -65,7 +65,7 @@ public final class SimulatedWorker {
   private void computeBatch(Assignment assignment) {
     WorkerMessage.Computed computed =
         new WorkerMessage.Computed(
-            assignment.id(), INPUT_SIZE_BYTES, REPORTED_COMPUTE_TIME.toNanos(), 0);
+            assignment.id(), INPUT_SIZE_BYTES, REPORTED_COMPUTE_TIME.toNanos(), 0, 0);
     sendMessage(null, List.of(computed), List.of());
     sendRequest(() -> sendRequest(() -> reportBatch(assignment)));
   }

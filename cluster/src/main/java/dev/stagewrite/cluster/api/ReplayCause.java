@@ -11,5 +11,7 @@ public enum ReplayCause {
   /** The running attempts took much longer than the job's other batches. */
   STRAGGLER,
   /** The running attempt is on a worker that computes slowly. */
-  SLOW_WORKER
+  SLOW_WORKER,
+  /** The exchange data of the staged batch was lost. */
+  RECOVERY
 }

@@ -35,6 +35,8 @@ final class ManagedJob implements StageTracker.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManagedJob.class);
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int RELOAD_LIMIT = 10;
+
   private final TermContext context;
   private final JobKey key;
   private final long startNanos;
@@ -43,6 +45,7 @@ final class ManagedJob implements StageTracker.Owner {
 
   private volatile LifecycleState state;
   private volatile JobEntry entry;
+  private int reloadCount;
   private volatile List<String> warnings = List.of();
 
   /** Present in REGISTERING, RUNNING and COMMITTING. */
@@ -200,8 +203,19 @@ final class ManagedJob implements StageTracker.Owner {
     return true;
   }
 
-  private synchronized void reloadJob(StageTracker current, JobState restartedState) {
-    if (isUsing(current) && changeState(LifecycleState.LOADING, null)) {
+  @Override
+  public synchronized void reloadJob(StageTracker current, JobState restartedState) {
+    if (isUsing(current) && ++reloadCount > RELOAD_LIMIT) {
+      endWithFailure(
+          new Failure(
+              ErrorCode.FAILURE,
+              "Job '"
+                  + key.jobId()
+                  + "' stopped after "
+                  + RELOAD_LIMIT
+                  + " restarts of stages whose exchange data was lost"));
+    } else if (isUsing(current) && changeState(LifecycleState.LOADING, null)) {
+      entry = current.updateEntry(entry);
       LOGGER.info("{} has a new plan or new generations", key.formatLogFields());
       context.runAsync(this::recoverJob);
       context.runAsync(() -> current.releaseReplacedStages(restartedState));

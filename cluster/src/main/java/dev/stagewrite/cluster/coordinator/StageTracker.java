@@ -57,6 +57,9 @@ final class StageTracker implements JobListener {
 
     /** It may block. */
     void failJob(StageTracker tracker, Failure failure);
+
+    /** Replaces the tracker by one of the generations in {@code restartedState}. */
+    void reloadJob(StageTracker tracker, JobState restartedState);
   }
 
   /** Reads what is staged, unless the job {@code isNew}. */
@@ -160,6 +163,14 @@ final class StageTracker implements JobListener {
   @Override
   public void failJob(Failure failure) {
     context.runAsync(() -> owner.failJob(this, failure));
+  }
+
+  @Override
+  public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
+    int stageIndex = job.getPlan().getStageIndex(lostBatchIndex);
+    context.runAsync(
+        () ->
+            runStep(() -> owner.reloadJob(this, job.restartStage(stageIndex, consumerBatchIndex))));
   }
 
   @Override

@@ -28,6 +28,8 @@ public record Assignment(
     REGULAR,
     /** Runs in a child process, because the batch may have crashed a worker. */
     ISOLATED,
+    /** Writes the lost exchange data of a staged batch again (rule 16). */
+    RECOVERY,
     /** Injected: one of two attempts of a batch, which is not cancelled when it loses. */
     REPLAYED,
     /** Injected: uploads and stages only after the job has ended. */

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.messages;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.job.Fragment;
 import java.util.List;
@@ -58,9 +60,14 @@ public record WorkerMessage(
    * An attempt has released its slot, and is uploading.
    *
    * @param waitNanos the time that it waited for a slot or for upload capacity
+   * @param spilledBytes what its engine wrote to disk for lack of memory
    */
   public record Computed(
-      long assignmentId, long inputSizeBytes, long computeNanos, long waitNanos) {}
+      long assignmentId,
+      long inputSizeBytes,
+      long computeNanos,
+      long waitNanos,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long spilledBytes) {}
 
   /**
    * The end of an attempt. If {@code fragment} and {@code failure} are both null, the worker gave

@@ -16,6 +16,12 @@ public interface JobListener {
   /** Stops the job, because one of its batches keeps failing. */
   void failJob(Failure failure);
 
+  /**
+   * Restarts the stage of a batch whose data is lost for good, and which a consumer needs (rule
+   * 16).
+   */
+  void restartStage(int lostBatchIndex, int consumerBatchIndex);
+
   /** Returns whether a worker can run the job. The result must depend only on {@code versions}. */
   boolean canRunOn(WorkerVersions versions);
 }

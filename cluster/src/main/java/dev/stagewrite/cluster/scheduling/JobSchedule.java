@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
@@ -37,6 +38,7 @@ public final class JobSchedule {
   final int priority;
   final JobListener listener;
   final FailureTracker failures = new FailureTracker();
+  final RecoveryTracker recoveries = new RecoveryTracker();
   final SlotShare share = new SlotShare();
   final AtomicInteger collectingCount = new AtomicInteger();
 
@@ -45,6 +47,9 @@ public final class JobSchedule {
 
   /** The ticks until the next search for stragglers. */
   int stragglerScanDelay;
+
+  /** Whether a stage is being restarted, after which another schedule replaces this one. */
+  boolean isRestarting;
 
   private final InjectedFaults faults;
   private final NavigableMap<Integer, StageSchedule> stagesByFirstIndex = new TreeMap<>();
@@ -79,6 +84,8 @@ public final class JobSchedule {
       stagesByFirstIndex.put(opened.firstBatchIndex(), stage);
       runnableStages.add(stage);
       runnableStages.sort(Comparator.comparingInt(StageSchedule::countUnassigned));
+    } else {
+      stagesByFirstIndex.putIfAbsent(opened.firstBatchIndex(), stage);
     }
   }
 
@@ -99,7 +106,10 @@ public final class JobSchedule {
 
   /** Removes and returns the next batch that {@code worker} may run. It has no id yet. */
   @Nullable Assignment pollAssignment(WorkerSession worker, long nowNanos) {
-    if (isCommitterBehind() || !isCompatible(worker) || failures.isBackingOff(worker, nowNanos)) {
+    if (isRestarting
+        || isCommitterBehind()
+        || !isCompatible(worker)
+        || failures.isBackingOff(worker, nowNanos)) {
       return null;
     }
     while (!retryQueue.isEmpty() && !failures.isAvoided(worker)) {
@@ -142,6 +152,10 @@ public final class JobSchedule {
 
   /** Returns a redelivery or a speculative attempt. */
   Assignment createRepeatedAssignment(int index, ReplayCause cause) {
+    if (recoveries.isLost(index)) {
+      countReplay(ReplayCause.RECOVERY);
+      return createAssignment(index, Assignment.Kind.RECOVERY, false, 0);
+    }
     countReplay(cause);
     return createAssignment(
         index,
@@ -174,7 +188,7 @@ public final class JobSchedule {
     }
     int count = retryQueue.size() + injectedQueue.size();
     for (StageSchedule stage : runnableStages) {
-      count += stage.countUnassigned();
+      count += stage.blockedCount > 0 ? 0 : stage.countUnassigned();
     }
     return count;
   }
@@ -195,7 +209,7 @@ public final class JobSchedule {
   }
 
   private boolean needsAttempt(int index) {
-    return isMissing(index) && !attemptsByIndex.containsKey(index);
+    return isMissing(index) && !attemptsByIndex.containsKey(index) && !recoveries.isBlocked(index);
   }
 
   /** Counts a delivery as a running attempt of its batch. */
@@ -233,10 +247,38 @@ public final class JobSchedule {
     return stagesByFirstIndex.floorKey(index) != null && getStage(index).isMissing(index);
   }
 
-  /** Queues a batch whose record the committer could not take. */
+  /** Queues a batch whose data is lost, or whose record the committer could not take. */
   void markMissing(int index) {
     getStage(index).markMissing(index);
     retryQueue.add(index);
+  }
+
+  /** Makes a batch wait until the data that it could not read has been written again (rule 16). */
+  void addLoss(Delivery consumer, Failure.ExchangeLoss loss) {
+    int consumerIndex = consumer.assignment.batchIndex();
+    for (int lostIndex : loss.batchIndexes()) {
+      if (recoveries.wasRecoveredAfter(lostIndex, consumer.assignedAtNanos)) {
+        continue;
+      }
+      if (!loss.isRecoverable() || recoveries.hasReachedLimit(lostIndex)) {
+        isRestarting = true;
+        listener.restartStage(lostIndex, recoveries.findFinalConsumer(consumerIndex));
+        return;
+      }
+      getStage(consumerIndex).blockedCount += recoveries.isBlocked(consumerIndex) ? 0 : 1;
+      if (!recoveries.isLost(lostIndex)) {
+        markMissing(lostIndex);
+      }
+      recoveries.addLoss(lostIndex, consumerIndex);
+    }
+  }
+
+  /** Queues the batches that waited only for the data of {@code lostIndex}. */
+  void addRecovery(int lostIndex, long nowNanos) {
+    for (int consumerIndex : recoveries.addRecovery(lostIndex, nowNanos)) {
+      getStage(consumerIndex).blockedCount--;
+      retryQueue.add(consumerIndex);
+    }
   }
 
   Map<Integer, Integer> getDispatchedCounts() {

@@ -47,6 +47,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final Preemptor preemptor;
   private long lastTickNanos;
   private boolean isStopped;
+  private boolean hasQueuedRecoveryWork;
 
   /**
    * Creates a scheduler that passes to {@code zombieListener} the job of each injected zombie that
@@ -353,6 +354,11 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         applyReport(delivery, report, nowNanos);
       }
     }
+    if (hasQueuedRecoveryWork) {
+      // Many batches may have been queued, which must not all go to this worker.
+      hasQueuedRecoveryWork = false;
+      dispatchAll();
+    }
     dispatcher.fillWorker(worker, nowNanos);
     dispatcher.sendDirectives();
   }
@@ -384,6 +390,11 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
       if (report.fragment() != null) {
         acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
+      } else if (failure != null && failure.loss() != null) {
+        if (!job.isRestarting) {
+          job.addLoss(delivery, failure.loss());
+          hasQueuedRecoveryWork = true;
+        }
       } else if (failure != null) {
         delivery.worker.failureCount++;
         job.failures.addWorkerFailure(delivery.worker, nowNanos);
@@ -403,8 +414,13 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     int batchIndex = delivery.assignment.batchIndex();
     delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
     job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
-    job.collectingCount.incrementAndGet();
-    job.listener.collectFragment(fragment);
+    if (job.recoveries.isLost(batchIndex)) {
+      job.addRecovery(batchIndex, nowNanos);
+      hasQueuedRecoveryWork = true;
+    } else {
+      job.collectingCount.incrementAndGet();
+      job.listener.collectFragment(fragment);
+    }
     delivery.worker.stagedBatchCount++;
     if (!wasAlreadyStaged) {
       job.failures.addWorkerSuccess(delivery.worker);

@@ -13,7 +13,11 @@ final class StageSchedule {
   final BatchInputs inputs;
   final BatchTimings timings = new BatchTimings();
 
+  /** Its batches that wait for lost data. Meanwhile no further one starts, as it would fail too. */
+  int blockedCount;
+
   private final int firstBatchIndex;
+  private final int endOffset;
   private final BitSet missingOffsets;
 
   /** Every missing batch below this offset has been assigned. */
@@ -27,6 +31,7 @@ final class StageSchedule {
     this.inputs = stage.inputs();
     this.firstBatchIndex = stage.firstBatchIndex();
     this.missingOffsets = (BitSet) stage.missingOffsets().clone();
+    this.endOffset = missingOffsets.length();
     this.lookupLimit =
         stage.dispatchedCount() == null ? 0 : stage.dispatchedCount() + LOOKUP_MARGIN;
   }
@@ -34,7 +39,10 @@ final class StageSchedule {
   /** Removes and returns the next batch that was never assigned, unless its input is being read. */
   OptionalInt pollBatch() {
     int offset = missingOffsets.nextSetBit(cursor);
-    if (offset < 0 || !inputs.prepareInput(firstBatchIndex + offset)) {
+    if (offset < 0
+        || offset >= endOffset
+        || blockedCount > 0
+        || !inputs.prepareInput(firstBatchIndex + offset)) {
       return OptionalInt.empty();
     }
     cursor = offset + 1;
@@ -43,7 +51,7 @@ final class StageSchedule {
 
   /** Returns an upper bound of the batches that were never assigned. */
   int countUnassigned() {
-    return Math.max(0, missingOffsets.length() - cursor);
+    return Math.max(0, Math.min(endOffset, missingOffsets.length()) - cursor);
   }
 
   int getDispatchedCount() {

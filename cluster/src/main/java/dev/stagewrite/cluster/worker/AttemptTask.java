@@ -207,7 +207,8 @@ final class AttemptTask {
             assignment.id(),
             batch.getInputSizeBytes(),
             computeNanos,
-            System.nanoTime() - fetchedAtNanos - computeNanos));
+            System.nanoTime() - fetchedAtNanos - computeNanos,
+            0));
     return uploadShare;
   }
 

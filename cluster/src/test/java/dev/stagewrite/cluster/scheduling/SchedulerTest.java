@@ -76,7 +76,7 @@ class SchedulerTest {
       sendEvents(
           List.of(
               new WorkerMessage.Computed(
-                  assignment.id(), 160_000_000, computeMillis * 1_000_000, 0)),
+                  assignment.id(), 160_000_000, computeMillis * 1_000_000, 0, 0)),
           List.of(
               new WorkerMessage.Report(
                   assignment.id(),
@@ -140,6 +140,11 @@ class SchedulerTest {
               }
 
               @Override
+              public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
+                throw new AssertionError("No data was lost");
+              }
+
+              @Override
               public void failJob(Failure failure) {
                 jobFailures.add(failure);
               }
@@ -186,7 +191,7 @@ class SchedulerTest {
             List.of(
                 new WorkerMessage.InputSize(firstId, 40_000_000),
                 new WorkerMessage.InputSize(worker.held.get(1).id(), 160_000_000)),
-            List.of(new WorkerMessage.Computed(firstId, 40_000_000, 100_000_000, 0)),
+            List.of(new WorkerMessage.Computed(firstId, 40_000_000, 100_000_000, 0, 0)),
             List.of(),
             List.of(),
             false));

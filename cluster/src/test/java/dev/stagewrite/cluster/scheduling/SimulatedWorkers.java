@@ -77,6 +77,11 @@ final class SimulatedWorkers {
               }
 
               @Override
+              public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
+                throw new AssertionError("No data was lost");
+              }
+
+              @Override
               public void failJob(Failure failure) {
                 throw failure.toException();
               }
@@ -173,7 +178,7 @@ final class SimulatedWorkers {
           slotHolder = null;
           computed.add(
               new WorkerMessage.Computed(
-                  id, attempt.sizeBytes, attempt.computeNanos, attempt.waitNanos));
+                  id, attempt.sizeBytes, attempt.computeNanos, attempt.waitNanos, 0));
         } else if (attempt.phase == Phase.ENDED) {
           Fragment fragment =
               new Fragment(attempt.assignment.batchIndex(), 1, null, "attempt", List.of(), null);
