@@ -9,10 +9,13 @@ import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
 import dev.stagewrite.cli.node.StoreCommand;
 import dev.stagewrite.cli.node.WorkerCommand;
+import dev.stagewrite.cli.table.CopyCommand;
+import dev.stagewrite.cli.table.DropCommand;
 import dev.stagewrite.cli.table.ExpireCommand;
 import dev.stagewrite.cli.table.FilesCommand;
 import dev.stagewrite.cli.table.GcCommand;
 import dev.stagewrite.cli.table.HistoryCommand;
+import dev.stagewrite.cli.table.RepairCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
 import java.util.List;
@@ -49,6 +52,9 @@ public final class Main {
           TagCommand.class,
           ExpireCommand.class,
           GcCommand.class,
+          RepairCommand.class,
+          CopyCommand.class,
+          DropCommand.class,
           ClusterCommand.class,
           StoreCommand.class,
           CoordinatorCommand.class,

@@ -13,6 +13,7 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -195,13 +196,16 @@ public final class StateReconciler {
    * plan on {@code head}.
    */
   <T> T callWithOpenChecks(Optional<TableHead> head, Supplier<T> planning) {
-    if (head.isEmpty()) {
-      NewTableChecker.checkName(table.getLocation());
-    }
+
     CompletableFuture<Void> checks =
         CompletableFuture.runAsync(
             () -> {
-              new PointerHistory(table).checkHead(head);
+              List<Runnable> listings =
+                  new ArrayList<>(List.of(() -> new PointerHistory(table).checkHead(head)));
+              if (head.isEmpty()) {
+                listings.add(() -> NewTableChecker.checkLocation(table));
+              }
+              table.getEnvironment().parallelism().forEach(listings, Runnable::run);
               table.callWithHead(
                   head,
                   current -> {

@@ -84,12 +84,11 @@ public final class TableCopier {
 
   /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
   public static CopyReport copyTable(Table source, Table target) {
-    if (source.getLayout().isRoot(target.getLocation())
-        || source.getLocation().relativize(target.getLocation()).isPresent()) {
+    if (source.getLayout().isRoot(target.getLocation())) {
       throw StagewriteException.ofInvalidInput(
-          "Cannot copy table %s into itself, to %s", source.getLocation(), target.getLocation());
+          "Cannot copy table %s to itself", source.getLocation());
     }
-    NewTableChecker.checkName(target.getLocation());
+    NewTableChecker.checkLocation(target);
     return new TableCopier(source, target).copyVersions();
   }
 

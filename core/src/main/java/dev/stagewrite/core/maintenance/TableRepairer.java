@@ -78,6 +78,7 @@ public final class TableRepairer {
 
   /** Moves a lost or outdated pointer to the last committed metadata, and rebuilds job states. */
   public RepairReport restorePointer(boolean isDryRun) {
+    table.checkNotDropping(store.getObject(layout.getDropMarker()));
     lister.awaitFreshListings();
     Map<String, StoredState> states = readStates();
     Optional<String> newestValue = findNewestValue(states);
@@ -122,6 +123,7 @@ public final class TableRepairer {
    * version numbers nor their job ids are used again.
    */
   public RepairReport acceptPointer(boolean isDryRun) {
+    table.checkNotDropping(store.getObject(layout.getDropMarker()));
     lister.awaitFreshListings();
     Map<String, StoredState> states = readStates();
     Optional<String> newestValue = findNewestValue(states);

@@ -262,6 +262,31 @@ public final class LocalObjectStore implements ObjectStore {
     return failures;
   }
 
+  /**
+   * Removes the directories at and below {@code prefix} that hold no object, with their lock files.
+   * No conditional write below it may be in progress.
+   */
+  public static void removeEmptyDirectories(Location prefix) {
+    findEntries(prefix, Depth.CHILDREN)
+        .forEach(
+            (path, attributes) -> {
+              if (attributes.isDirectory()) {
+                removeEmptyDirectories(Location.of(path));
+              }
+            });
+    Path directory = prefix.toPath();
+    if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
+        && findEntries(prefix, Depth.CHILDREN).isEmpty()) {
+      access(
+          "delete",
+          prefix,
+          () -> {
+            Files.deleteIfExists(directory.resolve(LOCK_NAME));
+            return directory.toFile().delete();
+          });
+    }
+  }
+
   /** Removes empty directories, which every later listing would have to walk. */
   private static void pruneDirectories(@Nullable Path deepest) {
     Path directory = deepest;

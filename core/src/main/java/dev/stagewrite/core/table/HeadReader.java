@@ -6,8 +6,10 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,9 @@ final class HeadReader {
   private Observation observeAbsence() {
     return new Observation(
         Optional.empty(),
-        findRecord(layout.getPointerRecord(1)).isPresent()
+        readBesideDropMarker(List.of(() -> findRecord(layout.getPointerRecord(1))))
+                .get(0)
+                .isPresent()
             ? "the version pointer "
                 + layout.getPointer()
                 + " is missing, although a version was committed"
@@ -66,15 +70,11 @@ final class HeadReader {
     long number = TableHead.parseNumber(value).orElseThrow();
     Location record = layout.getPointerRecord(number);
     List<Optional<StoredObject>> objects =
-        table
-            .getEnvironment()
-            .parallelism()
-            .map(
-                List.of(metadataFile, record, layout.getPointerRecord(number + 1)),
-                location ->
-                    location.equals(metadataFile)
-                        ? table.getStore().getObject(location)
-                        : findRecord(location));
+        readBesideDropMarker(
+            List.of(
+                () -> table.getStore().getObject(metadataFile),
+                () -> findRecord(record),
+                () -> findRecord(layout.getPointerRecord(number + 1))));
     Optional<StoredObject> ownRecord = objects.get(1);
     String contradiction =
         objects
@@ -99,6 +99,17 @@ final class HeadReader {
                     ownRecord.isPresent(),
                     MetadataChecksum.verifyChecksum(metadataFile, file.content())))
         .map(head -> new Observation(Optional.of(head), contradiction));
+  }
+
+  /** Runs {@code reads} in parallel, and refuses a table that is being dropped (rule 27). */
+  private List<Optional<StoredObject>> readBesideDropMarker(
+      List<Supplier<Optional<StoredObject>>> reads) {
+    List<Supplier<Optional<StoredObject>>> allReads = new ArrayList<>(reads);
+    allReads.add(() -> findRecord(layout.getDropMarker()));
+    List<Optional<StoredObject>> objects =
+        table.getEnvironment().parallelism().map(allReads, Supplier::get);
+    table.checkNotDropping(objects.get(reads.size()));
+    return objects;
   }
 
   private Optional<StoredObject> findRecord(Location location) {

@@ -2,13 +2,124 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Refuses a location at which readers could not use a new table. */
 public final class NewTableChecker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NewTableChecker.class);
+
+  /** The search for a table below the location stops after this many prefixes. */
+  private static final int SEARCHED_PREFIX_LIMIT = 256;
+
   private NewTableChecker() {}
 
-  /** Refuses a location that readers would parse as a URI with a query or a fragment. */
-  public static void checkName(Location location) {
+  /**
+   * Refuses a location that readers cannot parse, that is inside another table, or that is a
+   * namespace of tables. A catalog shows nothing below a table.
+   */
+  public static void checkLocation(Table table) {
+    checkName(table.getLocation());
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            List.<Runnable>of(() -> checkAncestors(table), () -> checkDescendants(table)),
+            Runnable::run);
+  }
+
+  private static void checkAncestors(Table table) {
+    String uri = table.getLocation().uri();
+    List<Location> ancestors = new ArrayList<>();
+    for (int end = uri.lastIndexOf('/');
+        end > uri.indexOf("://") + 3;
+        end = uri.lastIndexOf('/', end - 1)) {
+      ancestors.add(new Location(uri.substring(0, end)));
+    }
+    findTable(table, ancestors)
+        .ifPresent(
+            other -> {
+              throw StagewriteException.ofInvalidInput(
+                  "Cannot create table %s inside table %s", table.getLocation(), other);
+            });
+  }
+
+  private static void checkDescendants(Table table) {
+    TableLayout layout = table.getLayout();
+    List<Location> parents = List.of(table.getLocation());
+    for (int remainingCount = SEARCHED_PREFIX_LIMIT; remainingCount > 0 && !parents.isEmpty(); ) {
+      List<Location> children =
+          table
+              .getEnvironment()
+              .parallelism()
+              .map(
+                  parents,
+                  parent ->
+                      callIfPermitted(
+                          () ->
+                              table
+                                  .getStore()
+                                  .listPage(parent, ObjectStore.Depth.CHILDREN, null)
+                                  .prefixes(),
+                          List.<Location>of()))
+              .stream()
+              .flatMap(List::stream)
+              .filter(child -> !child.getName().startsWith("_"))
+              .limit(remainingCount)
+              .toList();
+      findTable(table, children)
+          .ifPresent(
+              other -> {
+                throw StagewriteException.ofInvalidInput(
+                    "Cannot create table %s: that location is a namespace, which contains table %s",
+                    table.getLocation(), other);
+              });
+      remainingCount -= children.size();
+      parents =
+          children.stream()
+              .filter(
+                  child ->
+                      !child.equals(layout.getDataPrefix())
+                          && !child.equals(layout.getMetadataPrefix()))
+              .toList();
+    }
+  }
+
+  private static Optional<Location> findTable(Table table, List<Location> locations) {
+    return table
+        .getEnvironment()
+        .parallelism()
+        .map(
+            locations,
+            location ->
+                callIfPermitted(
+                    () ->
+                        table
+                            .getStore()
+                            .getObject(new TableLayout(location).getPointer())
+                            .map(pointer -> location),
+                    Optional.<Location>empty()))
+        .stream()
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  /** A writer needs no access outside its table, and must not depend on listings. */
+  private static <T> T callIfPermitted(Supplier<T> request, T defaultValue) {
+    try {
+      return request.get();
+    } catch (StagewriteException e) {
+      LOGGER.debug("The check for nested tables is incomplete: {}", e.getMessage());
+      return defaultValue;
+    }
+  }
+
+  private static void checkName(Location location) {
     if (location.uri().contains("#") || location.uri().contains("?")) {
       throw StagewriteException.ofInvalidInput(
           "Table location %s contains '#' or '?', which pyiceberg and other readers take for the start of a URI fragment or query",

@@ -25,15 +25,33 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private final Environment environment;
   private final TableLayout layout;
+  private final boolean ignoresDropMarker;
 
-  private Table(Environment environment, TableLayout layout) {
+  private Table(Environment environment, TableLayout layout, boolean ignoresDropMarker) {
+    this.ignoresDropMarker = ignoresDropMarker;
     this.environment = environment;
     this.layout = layout;
   }
 
   /** Returns a handle for a table, which need not exist yet. */
   public static Table at(Environment environment, Location location) {
-    return new Table(environment, new TableLayout(location));
+    return new Table(environment, new TableLayout(location), false);
+  }
+
+  /** Returns a handle that does not refuse a table that is being dropped. Only a drop uses it. */
+  public Table ignoreDropMarker() {
+    return new Table(environment, layout, true);
+  }
+
+  /**
+   * Refuses the table if {@code marker}, the result of reading its drop marker, exists (rule 27).
+   */
+  public void checkNotDropping(Optional<StoredObject> marker) {
+    if (marker.isPresent() && !ignoresDropMarker) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s is being dropped. If that was interrupted, run: stagewrite drop --table %s",
+          getLocation(), getLocation());
+    }
   }
 
   public Environment getEnvironment() {

@@ -82,6 +82,11 @@ public record TableLayout(Location root) {
         .filter(value -> TableHead.parseNumber(value).isPresent());
   }
 
+  /** Returns the key of the object that exists while the table is being dropped (rule 27). */
+  public Location getDropMarker() {
+    return root.resolve("_dropping");
+  }
+
   public Location getPointerRecordPrefix() {
     return root.resolve("_pointers");
   }

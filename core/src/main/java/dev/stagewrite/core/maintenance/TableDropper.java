@@ -1,0 +1,206 @@
+package dev.stagewrite.core.maintenance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes a table (rule 27), even a damaged or copied one. It deletes only objects below the
+ * table's location whose keys Stagewrite generates. Repeating it finishes an interrupted drop.
+ */
+public final class TableDropper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableDropper.class);
+  private static final String UUID_PATTERN = "[0-9a-f-]{36}";
+  private static final Pattern OWN_PATH_PATTERN =
+      Pattern.compile(
+          String.join(
+              "|",
+              "_(jobs|exchange|pointers|states)/.*",
+              "data/[^/]+/[0-9a-f]{2}/[0-9]+-" + UUID_PATTERN + "-[0-9]+\\.parquet",
+              "metadata/[0-9]+-" + UUID_PATTERN + "\\.metadata\\.json",
+              "metadata/[^/]+/(snap-[0-9]+|" + UUID_PATTERN + ")\\.avro(\\.checksums)?",
+              ".*\\.probe-" + UUID_PATTERN));
+  private static final int REPORTED_LOCATION_LIMIT = 100;
+
+  /**
+   * What a drop deleted, or in a dry run would delete.
+   *
+   * @param unknownLocations the first objects in the table's prefixes that Stagewrite did not
+   *     write; they remain
+   */
+  public record DropReport(
+      boolean isDryRun,
+      long deletedObjectCount,
+      long deletedSizeBytes,
+      List<Location> unknownLocations) {}
+
+  private final Table table;
+  private final TableLayout layout;
+  private final ObjectStore store;
+  private final PrefixLister lister;
+
+  public TableDropper(Table table) {
+    this.table = table.ignoreDropMarker();
+    this.layout = table.getLayout();
+    this.store = table.getStore();
+    this.lister = new PrefixLister(table);
+  }
+
+  /** Ends the table's jobs and deletes it. A location without a table is invalid input. */
+  public DropReport dropTable(boolean isDryRun) {
+    checkTable();
+    Deleter deleter = new Deleter(store, isDryRun);
+    Set<Location> unknownLocations = new ConcurrentSkipListSet<>();
+    if (isDryRun) {
+      deleteObjects(deleter, unknownLocations);
+    } else {
+      store.putObject(
+          layout.getDropMarker(), Payload.of(new byte[0]).withReserveAccess(), WriteCondition.NONE);
+      // A job that opened before the marker existed can write until its state is deleted.
+      do {
+        lister.awaitFreshListings();
+        endJobs();
+      } while (deleteObjects(deleter, unknownLocations));
+      deleteMarker();
+    }
+    GarbageReport report = deleter.createReport(List.of(), List.of(), List.of());
+    return new DropReport(
+        isDryRun,
+        report.deletedObjectCount(),
+        report.deletedSizeBytes(),
+        unknownLocations.stream().limit(REPORTED_LOCATION_LIMIT).toList());
+  }
+
+  /** Another engine's table has metadata files with the same names, but none of these objects. */
+  private void checkTable() {
+    if (store.headObject(layout.getDropMarker()).isEmpty()
+        && store.headObject(layout.getPointerRecord(1)).isEmpty()
+        && store
+            .getObject(layout.getPointer())
+            .filter(
+                pointer -> TableHead.parseNumber(new String(pointer.content(), UTF_8)).isPresent())
+            .isEmpty()) {
+      lister.awaitFreshListings();
+      if (listJobIds().isEmpty()) {
+        throw StagewriteException.ofInvalidInput("No Stagewrite table at %s", table.getLocation());
+      }
+    }
+  }
+
+  private List<String> listJobIds() {
+    List<String> jobIds = new ArrayList<>();
+    store.forEachPage(
+        layout.getStatesPrefix(),
+        ObjectStore.Depth.CHILDREN,
+        page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
+    return jobIds;
+  }
+
+  private void endJobs() {
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            listJobIds(),
+            jobId -> {
+              try {
+                JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+                if (stateMachine
+                    .findState()
+                    .filter(found -> !found.state().hasEnded())
+                    .isPresent()) {
+                  stateMachine.abortJob("its table was dropped");
+                }
+              } catch (StagewriteException e) {
+                if (e.getCode().isRetryable()) {
+                  throw e;
+                }
+                LOGGER.debug(
+                    "job={} cannot be aborted, and cannot commit either: {}",
+                    jobId,
+                    e.getMessage());
+              }
+            });
+  }
+
+  /**
+   * Deletes the pointer, files, records and states in that order, and returns whether it found any.
+   */
+  private boolean deleteObjects(Deleter deleter, Set<Location> unknownLocations) {
+    List<ObjectInfo> pointer = store.headObject(layout.getPointer()).stream().toList();
+    AtomicBoolean hasFoundObject = new AtomicBoolean(!pointer.isEmpty());
+    deleter.deleteObjects(pointer);
+    checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
+    for (Location prefix : listPrefixes()) {
+      lister.forEachPage(
+          prefix,
+          objects -> {
+            List<ObjectInfo> ownObjects = new ArrayList<>();
+            for (ObjectInfo object : objects) {
+              if (OWN_PATH_PATTERN
+                  .matcher(table.getLocation().relativize(object.location()).orElse(""))
+                  .matches()) {
+                ownObjects.add(object);
+                hasFoundObject.set(true);
+              } else if (!object.location().equals(layout.getPointer())) {
+                unknownLocations.add(object.location());
+              }
+            }
+            deleter.deleteObjects(ownObjects);
+          });
+      table
+          .getEnvironment()
+          .parallelism()
+          .forEach(store.listIncompleteUploads(prefix), deleter::abortUpload);
+      checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
+    }
+    return hasFoundObject.get();
+  }
+
+  private void deleteMarker() {
+    if (table.getLocation().isLocal()) {
+      listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
+    }
+    checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
+  }
+
+  private List<Location> listPrefixes() {
+    return List.of(
+        layout.getDataPrefix(),
+        layout.getMetadataPrefix(),
+        layout.getExchangePrefix(),
+        layout.getJobsPrefix(),
+        layout.getPointerRecordPrefix(),
+        layout.getStatesPrefix());
+  }
+
+  private void checkFailures(List<ObjectStore.DeleteFailure> failures) {
+    if (!failures.isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Cannot delete %s: %s. To finish, run: stagewrite drop --table %s",
+          failures.get(0).location(),
+          failures.get(0).reason(),
+          table.getLocation());
+    }
+  }
+}
