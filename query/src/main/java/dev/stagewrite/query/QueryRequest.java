@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetFileSizeBytes the size at which a batch starts another data file
  * @param checks SQL texts that are evaluated on the result before it is published
  * @param properties the table properties that the commit sets; an empty value removes one
+ * @param sortBy the terms of the table's new sort order; empty removes it, and null keeps it
  */
 public record QueryRequest(
     String jobId,
@@ -42,7 +43,8 @@ public record QueryRequest(
     @Nullable String splitInput,
     long targetFileSizeBytes,
     List<String> checks,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    @Nullable String sortBy) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -85,7 +87,8 @@ public record QueryRequest(
         null,
         DEFAULT_TARGET_FILE_SIZE_BYTES,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Returns a copy with another {@code mode}. */
@@ -128,6 +131,11 @@ public record QueryRequest(
     return copyWith(options -> options.properties = value);
   }
 
+  /** Returns a copy with another {@code sortBy}. */
+  public QueryRequest withSortBy(@Nullable String value) {
+    return copyWith(options -> options.sortBy = value);
+  }
+
   /** Parses {@code timeZone}, whose letter case the engine ignores. */
   public ZoneId parseTimeZone() {
     String id =
@@ -159,6 +167,7 @@ public record QueryRequest(
     private long targetFileSizeBytes = targetFileSizeBytes();
     private List<String> checks = checks();
     private Map<String, String> properties = properties();
+    private @Nullable String sortBy = sortBy();
 
     QueryRequest toRequest() {
       return new QueryRequest(
@@ -173,7 +182,8 @@ public record QueryRequest(
           splitInput,
           targetFileSizeBytes,
           checks,
-          properties);
+          properties,
+          sortBy);
     }
   }
 
@@ -201,6 +211,9 @@ public record QueryRequest(
                 "checks",
                 encodeOption(checks)));
     properties.forEach((key, value) -> options.put("property " + key, value));
+    if (sortBy != null) {
+      options.put("sort-by", sortBy);
+    }
     return options;
   }
 

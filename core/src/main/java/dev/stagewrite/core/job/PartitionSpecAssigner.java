@@ -111,7 +111,7 @@ final class PartitionSpecAssigner {
     }
     function = function.replaceFirst("s$", "");
     String transform = width == null ? function : function + "[" + Integer.parseInt(width) + "]";
-    Types.NestedField source = findSource(schema, matcher.group("column"));
+    Types.NestedField source = findSource(schema, matcher.group("column"), "Partition");
     String column = requireNonNull(schema.findColumnName(source.fieldId()));
     if (!source.type().isPrimitiveType()
         || schema.accessorForField(source.fieldId()) == null
@@ -133,15 +133,16 @@ final class PartitionSpecAssigner {
             : column + "_" + function.replace("truncate", "trunc"));
   }
 
-  private static Types.NestedField findSource(Schema schema, String text) {
+  /** Finds a column by its optionally quoted name; {@code role} starts the error message. */
+  static Types.NestedField findSource(Schema schema, String text, String role) {
     String name =
         text.startsWith("\"") ? text.substring(1, text.length() - 1).replace("\"\"", "\"") : text;
     Types.NestedField field = schema.findField(name);
     field = field == null ? schema.caseInsensitiveFindField(name) : field;
     if (field == null) {
       throw StagewriteException.ofInvalidInput(
-          "Partition column '%s' is not in the output, whose columns are %s",
-          name, schema.columns().stream().map(Types.NestedField::name).toList());
+          "%s column '%s' is not in the output, whose columns are %s",
+          role, name, schema.columns().stream().map(Types.NestedField::name).toList());
     }
     return field;
   }

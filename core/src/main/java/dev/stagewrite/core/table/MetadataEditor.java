@@ -108,6 +108,35 @@ public final class MetadataEditor {
     setSchema(schema);
     setSpec(spec);
     renameCollidingPartitionFields(schema, spec);
+    truncateSortOrder(schema);
+  }
+
+  /** Iceberg refuses a default sort order that names a dropped column. */
+  private void truncateSortOrder(Schema schema) {
+    ArrayNode fields = root.arrayNode();
+    root.get("sort-orders")
+        .valueStream()
+        .filter(order -> order.get("order-id").equals(root.get("default-sort-order-id")))
+        .flatMap(order -> order.get("fields").valueStream())
+        .takeWhile(field -> schema.findField(field.get("source-id").intValue()) != null)
+        .forEach(fields::add);
+    setSortOrder(fields);
+  }
+
+  /** Makes the sort order with {@code fields}, in Iceberg's JSON form, the default. */
+  public void setSortOrder(JsonNode fields) {
+    ArrayNode orders = root.withArrayProperty("sort-orders");
+    int highestId = 0;
+    for (JsonNode order : orders) {
+      if (order.get("fields").equals(fields)) {
+        root.set("default-sort-order-id", order.get("order-id"));
+        return;
+      }
+      highestId = Math.max(highestId, order.get("order-id").intValue());
+    }
+    int orderId = fields.isEmpty() ? 0 : highestId + 1;
+    orders.addObject().put("order-id", orderId).set("fields", fields);
+    root.put("default-sort-order-id", orderId);
   }
 
   private void setSchema(Schema schema) {

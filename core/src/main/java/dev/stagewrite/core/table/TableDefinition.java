@@ -10,6 +10,9 @@ import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A schema and partition spec with their ids, in Iceberg's JSON forms.
@@ -17,9 +20,13 @@ import org.apache.iceberg.SchemaParser;
  * @param schemaJson the schema
  * @param specJson the partition spec
  * @param writerProperties the table's properties that affect how data files are encoded
+ * @param sortOrderJson the sort order that the commit makes the default; null keeps the table's
  */
 public record TableDefinition(
-    JsonNode schemaJson, JsonNode specJson, Map<String, String> writerProperties) {
+    JsonNode schemaJson,
+    JsonNode specJson,
+    Map<String, String> writerProperties,
+    @Nullable JsonNode sortOrderJson) {
   /** A plan of format version 1 has no {@code writerProperties}. */
   public TableDefinition {
     writerProperties =
@@ -30,7 +37,16 @@ public record TableDefinition(
 
   /** Returns a copy with other {@code writerProperties}. */
   public TableDefinition withWriterProperties(Map<String, String> value) {
-    return new TableDefinition(schemaJson, specJson, value);
+    return new TableDefinition(schemaJson, specJson, value, sortOrderJson);
+  }
+
+  /** Returns a copy whose commit sets the table's sort order. */
+  public TableDefinition withSortOrder(SortOrder order) {
+    return new TableDefinition(
+        schemaJson,
+        specJson,
+        writerProperties,
+        Json.decodeValue(SortOrderParser.toJson(order).getBytes(UTF_8), JsonNode.class));
   }
 
   /** Returns the definition of a spec and its schema. */
@@ -38,7 +54,8 @@ public record TableDefinition(
     return new TableDefinition(
         Json.decodeValue(SchemaParser.toJson(spec.schema()).getBytes(UTF_8), JsonNode.class),
         Json.decodeValue(PartitionSpecParser.toJson(spec).getBytes(UTF_8), JsonNode.class),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Parses the spec; {@code PartitionSpec.schema()} is the schema. */

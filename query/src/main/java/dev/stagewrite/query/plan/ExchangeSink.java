@@ -1,6 +1,7 @@
 package dev.stagewrite.query.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows for later stages. Every type is carried without loss.
@@ -12,10 +13,23 @@ import java.util.List;
  * @param partitionCount the number of exchange partitions. The sides of a join need not agree on
  *     it.
  * @param isParquet whether the segments are Parquet files, as in a job of format version 1
+ * @param ranges if not null, replaces the hash of {@code keyColumns}
  */
 public record ExchangeSink(
-    List<ExchangeColumn> columns, List<String> keyColumns, int partitionCount, boolean isParquet)
+    List<ExchangeColumn> columns,
+    List<String> keyColumns,
+    int partitionCount,
+    boolean isParquet,
+    @Nullable RangePartitioning ranges)
     implements StageSink {
+  /** Creates a sink without ranges. */
+  public ExchangeSink(
+      List<ExchangeColumn> columns,
+      List<String> keyColumns,
+      int partitionCount,
+      boolean isParquet) {
+    this(columns, keyColumns, partitionCount, isParquet, null);
+  }
 
   /** Creates a sink whose partition count is chosen later. */
   public ExchangeSink(List<ExchangeColumn> columns, List<String> keyColumns) {
@@ -24,6 +38,6 @@ public record ExchangeSink(
 
   /** Returns the same sink with another number of partitions. */
   public ExchangeSink withPartitionCount(int count) {
-    return new ExchangeSink(columns, keyColumns, count, isParquet);
+    return new ExchangeSink(columns, keyColumns, count, isParquet, ranges);
   }
 }

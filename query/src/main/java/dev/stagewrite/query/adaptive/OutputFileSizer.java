@@ -1,0 +1,42 @@
+package dev.stagewrite.query.adaptive;
+
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
+
+/** Keeps the batches that write an exchange's rows to the table large enough for full files. */
+final class OutputFileSizer {
+  /** Rows take more bytes in an exchange than in a data file. */
+  private static final double EXCHANGE_BYTES_PER_FILE_BYTE = 1.5;
+
+  /** File sizes never leave a stage fewer batches for each slot than this. */
+  private static final int MINIMUM_ROUND_COUNT = 2;
+
+  private OutputFileSizer() {}
+
+  /** Returns {@code batchCount}, or fewer if the stage's files would be too small or too many. */
+  static int limitBatchCount(
+      SizingSettings settings, StagePlan stage, int batchCount, long sizeBytes, int producerCount) {
+    if (!(stage.sink() instanceof TableSink sink) || sink.fileSizeBytes() == 0) {
+      return batchCount;
+    }
+    int parallelCount =
+        settings.batchSizeBytes() == null ? MINIMUM_ROUND_COUNT * settings.slotCount() : batchCount;
+    if (sink.arrangement() == TableSink.Arrangement.SORT_RANGES) {
+      parallelCount = Math.min(parallelCount, producerCount);
+    }
+    return Math.min(batchCount, Math.max(parallelCount, countFiles(sink, sizeBytes)));
+  }
+
+  /** Returns the number of batches that may divide one exchange partition among them. */
+  static int countWriters(StagePlan stage, long sizeBytes) {
+    return stage.sink() instanceof TableSink sink
+            && sink.arrangement() == TableSink.Arrangement.TABLE_PARTITIONS
+        ? countFiles(sink, sizeBytes)
+        : 1;
+  }
+
+  private static int countFiles(TableSink sink, long sizeBytes) {
+    return (int) Math.max(1, sizeBytes / (EXCHANGE_BYTES_PER_FILE_BYTE * sink.fileSizeBytes()));
+  }
+}
