@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.Table;
@@ -317,9 +318,8 @@ public final class Committer {
     List<RangeRecord> ranges =
         Collections.nCopies(
             collector.countRanges(),
-            new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of()));
-    VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, base, base.getVersion());
+            new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
+    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
     int sizeBytes =
         candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
     LOGGER.debug(
@@ -387,8 +387,12 @@ public final class Committer {
   private VersionBuilder.Candidate writeCandidate(
       List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
     timer.endPhase("read");
-    VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, base, baseVersion);
+    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
+      // The conflict check reads the key bounds from the job's own manifests.
+      StagingReader.getWideParallelism(job).forEach(collector.getPendingRequests(), Runnable::run);
+    }
+    new ConflictChecker(job, ranges, base).checkData(baseVersion);
+    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
     List<Runnable> requests = listRequests(candidate);
     TableHead head = base.head();
     if (head != null && !head.hasPointerRecord()) {

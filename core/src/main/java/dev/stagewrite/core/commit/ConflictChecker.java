@@ -3,56 +3,126 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether a job may be published on a version other than its base. */
-final class ConflictChecker {
-  private ConflictChecker() {}
-
+/** Decides whether a job may be published on a version other than its base (rules 7 and 18). */
+record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
   /**
    * Throws {@link ErrorCode#CONFLICT} if data that the job read or would replace differs between
    * {@code baseVersion} and the head.
    */
-  static void checkData(Job job, long baseVersion, CommitBase base, PartitionReplacer replacer) {
-    TableHead head = base.head();
-    long currentVersion = base.getVersion();
-    WriteMode mode = job.getPlan().mode();
-    if (currentVersion == baseVersion
-        || (!job.getPlan().readsTable() && mode == WriteMode.APPEND)) {
+  void checkData(long baseVersion) {
+    JobPlan plan = job.getPlan();
+    Rewrite rewrite = plan.rewrite();
+    if (rewrite != null && baseVersion != plan.baseVersion()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has mode=%s and rewrote files of version %d, so it cannot be committed with baseVersion=%d. %s",
+          job.getId(),
+          plan.mode().getOptionValue(),
+          plan.baseVersion(),
+          baseVersion,
+          Job.RESTART_ADVICE);
+    }
+    if (base.getVersion() == baseVersion) {
       return;
     }
-    String reason = job.getPlan().readsTable() ? " and the job read the table" : "";
-    if (!job.getPlan().readsTable() && mode == WriteMode.OVERWRITE_PARTITIONS && head != null) {
-      Optional<List<ManifestDescriptor>> baseManifests =
-          baseVersion == 0
-              ? Optional.of(List.of())
-              : head.findSnapshot(baseVersion)
-                  .map(
-                      snapshot ->
-                          SnapshotFiles.readManifestList(job.getTable().getStore(), snapshot));
-      if (baseManifests.isPresent()
-          && replacer.hasSameFiles(baseManifests.get(), base.parentManifests())) {
-        return;
-      }
-      reason =
-          baseManifests.isPresent()
-              ? " and the job's partitions changed"
-              : " and the base version is not retained";
+    Optional<String> reason = findConflict(baseVersion);
+    if (reason.isPresent()) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Commit of job '%s' refused: baseVersion=%d, but the table is at version %d and %s. %s",
+          job.getId(),
+          baseVersion,
+          base.getVersion(),
+          reason.get(),
+          rewrite != null
+              ? Job.RESTART_ADVICE
+              : "The staged batches are kept; to publish them anyway, run: stagewrite job commit --table "
+                  + job.getTable().getLocation()
+                  + " --job-id "
+                  + job.getId()
+                  + " --base-version "
+                  + base.getVersion());
     }
-    throw StagewriteException.of(
-        ErrorCode.CONFLICT,
-        "Commit of job '%s' refused: baseVersion=%d, but the table is at version %d%s. The staged batches are kept; to publish them anyway, run: stagewrite job commit --table %s --job-id %s --base-version %d",
-        job.getId(),
-        baseVersion,
-        currentVersion,
-        reason,
-        job.getTable().getLocation(),
-        job.getId(),
-        currentVersion);
+  }
+
+  private Optional<String> findConflict(long baseVersion) {
+    JobPlan plan = job.getPlan();
+    Rewrite rewrite = plan.rewrite();
+    TableHead head = base.head();
+    if (head != null) {
+      // A changed definition is reported first, because no baseVersion overcomes it.
+      DefinitionChecker.reconcileSchema(job, head.metadata());
+    }
+    if (plan.readsTable()) {
+      return rewrite == null && head != null && leadsToBase(head, baseVersion, snapshot -> false)
+          ? Optional.empty()
+          : Optional.of("the job read the table");
+    }
+    if (rewrite != null) {
+      return new RewriteChecker(job, rewrite, ranges).findConflict(head);
+    }
+    if (plan.mode() == WriteMode.APPEND) {
+      return Optional.empty();
+    }
+    if (plan.mode() == WriteMode.OVERWRITE || head == null) {
+      return head != null && leadsToBase(head, baseVersion, snapshot -> false)
+          ? Optional.empty()
+          : Optional.of("its rows may have changed");
+    }
+    Snapshot baseSnapshot = head.findSnapshot(baseVersion).orElse(null);
+    if (baseSnapshot == null && baseVersion != 0) {
+      return Optional.of("the base version is not retained");
+    }
+    PartitionReplacer replacer =
+        new PartitionReplacer(job, ranges, DefinitionChecker.reconcileSchema(job, head.metadata()));
+    return replacer.hasSameFiles(readManifests(baseSnapshot), base.parentManifests())
+            || leadsToBase(
+                head,
+                baseVersion,
+                snapshot ->
+                    replacer.hasSameFiles(
+                        readManifests(snapshot), readManifests(findParent(head, snapshot))))
+        ? Optional.empty()
+        : Optional.of("the job's partitions changed");
+  }
+
+  /**
+   * Returns whether parent links lead from the head to {@code baseVersion} through retained
+   * versions, each of which is a compaction or satisfies {@code isUnrelated}.
+   */
+  private static boolean leadsToBase(
+      TableHead head, long baseVersion, Predicate<Snapshot> isUnrelated) {
+    Snapshot snapshot = head.metadata().currentSnapshot();
+    while (snapshot != null && snapshot.sequenceNumber() > baseVersion) {
+      Snapshot parent = findParent(head, snapshot);
+      if (parent == null
+          || !(DataOperations.REPLACE.equals(snapshot.operation()) || isUnrelated.test(snapshot))) {
+        return false;
+      }
+      snapshot = parent;
+    }
+    return snapshot != null && snapshot.sequenceNumber() == baseVersion;
+  }
+
+  private static @Nullable Snapshot findParent(TableHead head, Snapshot snapshot) {
+    return snapshot.parentId() == null ? null : head.metadata().snapshot(snapshot.parentId());
+  }
+
+  private List<ManifestDescriptor> readManifests(@Nullable Snapshot snapshot) {
+    return snapshot == null
+        ? List.of()
+        : SnapshotFiles.readManifestList(job.getTable().getStore(), snapshot);
   }
 }

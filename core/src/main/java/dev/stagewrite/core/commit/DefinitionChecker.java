@@ -152,8 +152,9 @@ final class DefinitionChecker {
   private StagewriteException createConflict(String difference) {
     return StagewriteException.of(
         ErrorCode.CONFLICT,
-        "Commit of job '%s' refused: the table's definition changed, and %s. Abort the job and run it under a new job id",
+        "Commit of job '%s' refused: the table's definition changed, and %s. %s",
         job.getId(),
-        difference);
+        difference,
+        Job.RESTART_ADVICE);
   }
 }

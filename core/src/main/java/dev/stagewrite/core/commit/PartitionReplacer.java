@@ -3,35 +3,23 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.core.table.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.InternalData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -39,14 +27,9 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and removes the existing files in the partitions that a job overwrites. */
-final class PartitionReplacer {
+/** Finds the existing files in the partitions that a job overwrites. */
+final class PartitionReplacer implements FileRemover.Selector {
   private static final int MANIFEST_CONCURRENCY = 16;
-  private static final Schema SNAPSHOT_ID_SCHEMA =
-      new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
-
-  /** A manifest of the new version, and the size of the files that it marks as deleted. */
-  record Rewrite(ManifestDescriptor manifest, long deletedSizeBytes) {}
 
   private final Job job;
   private final PartitionSpec spec;
@@ -97,22 +80,6 @@ final class PartitionReplacer {
         && findExclusiveFiles(first, second).equals(findExclusiveFiles(second, first));
   }
 
-  /**
-   * Returns {@code manifests} with a written replacement for each one that has files in the job's
-   * partitions.
-   */
-  List<Rewrite> rewriteManifests(
-      List<ManifestDescriptor> manifests, long snapshotId, long sequenceNumber) {
-    Function<ManifestDescriptor, Rewrite> rewrite =
-        manifest ->
-            mayOverlap(manifest)
-                ? rewriteManifest(manifest, snapshotId, sequenceNumber)
-                : new Rewrite(manifest, 0);
-    return partitions.isEmpty()
-        ? manifests.stream().map(rewrite).toList()
-        : parallelism.map(manifests, rewrite);
-  }
-
   private Set<String> findExclusiveFiles(
       List<ManifestDescriptor> manifests, List<ManifestDescriptor> others) {
     Set<Location> sharedLocations =
@@ -136,60 +103,13 @@ final class PartitionReplacer {
     return locations;
   }
 
-  private Rewrite rewriteManifest(
-      ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
-    Table table = job.getTable();
-    byte[] content = table.getStore().readObject(manifest.location());
-    List<DataFile> liveFiles = new ArrayList<>();
-    SnapshotFiles.forEachLiveFile(manifest, content, spec, file -> liveFiles.add(file.copy()));
-    if (liveFiles.stream().noneMatch(this::isReplaced)) {
-      return new Rewrite(manifest, 0);
-    }
-    DataFileChecksums checksums =
-        DataFileChecksums.read(table.getStore(), manifest.location(), content);
-    List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
-    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId);
-    long deletedSizeBytes = 0;
-    for (DataFile file : liveFiles) {
-      if (isReplaced(file)) {
-        encoder.deleteFile(file);
-        deletedSizeBytes += file.fileSizeInBytes();
-      } else {
-        encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
-      }
-    }
-    Map<Location, byte[]> files = new TreeMap<>();
-    ManifestDescriptor rewritten =
-        encoder.finishManifest(files).assignSnapshot(snapshotId, sequenceNumber);
-    parallelism.forEach(
-        List.copyOf(files.entrySet()), file -> table.writeFile(file.getKey(), file.getValue()));
-    return new Rewrite(rewritten, deletedSizeBytes);
-  }
-
-  /**
-   * Reads the snapshot id of each entry, which Iceberg's public manifest reader does not expose.
-   */
-  private static List<Long> readSnapshotIds(ManifestDescriptor manifest, byte[] content) {
-    List<Long> snapshotIds = new ArrayList<>();
-    try (CloseableIterable<StructLike> entries =
-        InternalData.read(FileFormat.AVRO, new InMemoryInputFile(content))
-            .project(SNAPSHOT_ID_SCHEMA)
-            .build()) {
-      entries.forEach(
-          entry ->
-              snapshotIds.add(
-                  Objects.requireNonNullElse(entry.get(0, Long.class), manifest.snapshotId())));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return snapshotIds;
-  }
-
-  private boolean isReplaced(DataFile file) {
+  @Override
+  public boolean isReplaced(DataFile file) {
     return partitions.contains(encodePartition(spec, file.partition()));
   }
 
-  private boolean mayOverlap(ManifestDescriptor manifest) {
+  @Override
+  public boolean mayOverlap(ManifestDescriptor manifest) {
     List<Types.NestedField> fields = spec.partitionType().fields();
     return partitions.stream()
         .anyMatch(

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.StructLike;
@@ -48,6 +49,7 @@ final class RangeBuilder {
   private final List<Entry> unsortedEntries = new ArrayList<>();
   private final List<ManifestDescriptor> manifests = new ArrayList<>();
   private final Set<List<@Nullable ByteBuffer>> partitions = new LinkedHashSet<>();
+  private final Map<Location, Long> matchedRowCounts = new TreeMap<>();
   private final Map<Location, byte[]> unwrittenFiles;
   private final AtomicLong jobBufferedBytes;
   private @Nullable ManifestEncoder encoder;
@@ -95,6 +97,10 @@ final class RangeBuilder {
             (long) entries.size() * ENCODED_FILE_BYTES + columnCount * ENCODED_COLUMN_BYTES);
       }
     }
+    fragment
+        .removedFiles()
+        .forEach(
+            file -> matchedRowCounts.merge(file.location(), file.matchedRowCount(), Long::sum));
     addedOffsets.set(offset);
     totals = totals.addTotals(StagedTotals.of(job.getPlan(), fragment));
     return true;
@@ -106,7 +112,14 @@ final class RangeBuilder {
       return Optional.empty();
     }
     flushEntries();
-    return Optional.of(new RangeRecord(List.copyOf(manifests), totals, List.copyOf(partitions)));
+    return Optional.of(
+        new RangeRecord(
+            List.copyOf(manifests),
+            totals,
+            List.copyOf(partitions),
+            matchedRowCounts.entrySet().stream()
+                .map(file -> new Fragment.RemovedFile(file.getKey(), file.getValue()))
+                .toList()));
   }
 
   /** Finishes manifests for all buffered entries. */

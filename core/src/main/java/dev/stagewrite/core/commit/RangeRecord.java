@@ -1,9 +1,14 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,17 @@ import org.jspecify.annotations.Nullable;
 record RangeRecord(
     List<ManifestDescriptor> manifests,
     StagedTotals totals,
-    List<List<@Nullable ByteBuffer>> partitions) {
-  static final RecordFormat<RangeRecord> FORMAT = RecordFormat.of("range", RangeRecord.class, 2);
+    List<List<@Nullable ByteBuffer>> partitions,
+    List<Fragment.RemovedFile> removedFiles) {
+  static final RecordFormat<RangeRecord> FORMAT =
+      RecordFormat.of("range", RangeRecord.class, 2)
+          .withUpgrade(range -> range.putArray("removedFiles"));
+
+  /** Returns a new set of the files that a job with {@code ranges} removes. */
+  static Set<Location> collectRemovedFiles(List<RangeRecord> ranges) {
+    return ranges.stream()
+        .flatMap(range -> range.removedFiles().stream())
+        .map(Fragment.RemovedFile::location)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
 }

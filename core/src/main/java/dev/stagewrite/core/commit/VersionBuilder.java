@@ -15,17 +15,19 @@ import dev.stagewrite.core.table.TableHead;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a job against a base, and encodes the manifest list and the metadata file that would
- * publish it there.
+ * Checks a job's definition against a base, and encodes the manifest list and the metadata file
+ * that would publish it there.
  */
 final class VersionBuilder {
   /**
@@ -41,31 +43,38 @@ final class VersionBuilder {
   private VersionBuilder() {}
 
   /**
-   * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a partition
-   * overwrite.
+   * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a job that
+   * removes some files.
    */
-  static Candidate buildVersion(
-      Job job, List<RangeRecord> ranges, CommitBase base, long baseVersion) {
+  static Candidate buildVersion(Job job, List<RangeRecord> ranges, CommitBase base) {
     Table table = job.getTable();
     TableHead head = base.head();
     Schema schema =
         head == null
             ? job.getSpec().schema()
             : DefinitionChecker.reconcileSchema(job, head.metadata());
-    PartitionReplacer replacer = new PartitionReplacer(job, ranges, schema);
-    ConflictChecker.checkData(job, baseVersion, base, replacer);
+    FileRemover remover =
+        new FileRemover(
+            job,
+            job.getPlan().mode().isRewrite()
+                ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
+                : new PartitionReplacer(job, ranges, schema),
+            specId ->
+                specId == job.getSpec().specId()
+                    ? job.getSpec().toUnbound().bind(schema)
+                    : Objects.requireNonNull(head).metadata().spec(specId));
 
     MetadataEditor editor = new MetadataEditor(table, head);
     long version = editor.getNextSequenceNumber();
     long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
-    List<PartitionReplacer.Rewrite> rewrites =
-        replacer.rewriteManifests(base.parentManifests(), snapshotId, version);
+    List<FileRemover.Result> rewrites =
+        remover.rewriteManifests(base.parentManifests(), snapshotId, version);
     List<ManifestDescriptor> manifests =
         Stream.concat(
                 ranges.stream()
                     .flatMap(range -> range.manifests().stream())
                     .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
-                rewrites.stream().map(PartitionReplacer.Rewrite::manifest))
+                rewrites.stream().map(FileRemover.Result::manifest))
             .toList();
     StagedTotals totals =
         ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
@@ -77,7 +86,9 @@ final class VersionBuilder {
             totals.rowCount(),
             totals.fileCount(),
             totals.sizeBytes(),
-            countRemovedRows(job, head, manifests, version));
+            job.getPlan().mode().isRewrite()
+                ? RewriteChecker.countMatchedRows(job, ranges, totals, manifests, version)
+                : countRemovedRows(job, head, manifests, version));
     Snapshot parent =
         head == null || job.getPlan().mode() == WriteMode.OVERWRITE
             ? null
@@ -89,7 +100,7 @@ final class VersionBuilder {
             result,
             parent,
             manifests,
-            rewrites.stream().mapToLong(PartitionReplacer.Rewrite::deletedSizeBytes).sum());
+            rewrites.stream().mapToLong(FileRemover.Result::deletedSizeBytes).sum());
 
     Location manifestList =
         table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
@@ -131,14 +142,24 @@ final class VersionBuilder {
       long deletedSizeBytes) {
     Map<String, String> summary = new TreeMap<>(result.toSummary());
     BiConsumer<String, Long> putNumber = (name, value) -> summary.put(name, value.toString());
-    summary.put("operation", job.getPlan().mode() == WriteMode.APPEND ? "append" : "overwrite");
+    summary.put(
+        "operation",
+        switch (job.getPlan().mode()) {
+          case APPEND -> DataOperations.APPEND;
+          case COMPACT -> DataOperations.REPLACE;
+          case DELETE -> result.fileCount() == 0 ? DataOperations.DELETE : DataOperations.OVERWRITE;
+          default -> DataOperations.OVERWRITE;
+        });
     summary.put(TableHead.MODE_PROPERTY, job.getPlan().mode().getOptionValue());
     if (job.getPlan().mode() == WriteMode.OVERWRITE_PARTITIONS) {
+      summary.put("replace-partitions", "true");
+    }
+    if (parent != null && job.getPlan().mode() != WriteMode.APPEND) {
       List<ManifestDescriptor> newManifests =
           manifests.stream()
               .filter(manifest -> manifest.sequenceNumber() == result.version())
               .toList();
-      summary.put("replace-partitions", "true");
+
       putNumber.accept(
           "deleted-records",
           newManifests.stream().mapToLong(ManifestDescriptor::deletedRowCount).sum());

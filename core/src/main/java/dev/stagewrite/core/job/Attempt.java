@@ -27,6 +27,7 @@ public final class Attempt {
   private final String id;
   private final AtomicInteger startedFileCount = new AtomicInteger();
   private final Queue<StagedFile> files = new ConcurrentLinkedQueue<>();
+  private final Queue<Fragment.RemovedFile> removedFiles = new ConcurrentLinkedQueue<>();
   private volatile boolean isSealed;
 
   Attempt(Job job, int batchIndex, @Nullable String generation) {
@@ -76,6 +77,26 @@ public final class Attempt {
     return file;
   }
 
+  /**
+   * Makes the commit remove a file of the base version. The job must write that file's other rows
+   * again. Several batches may name one file.
+   *
+   * @param matchedRowCount the rows of the file that the job deletes or replaces, without those
+   *     that another batch counts
+   */
+  public void removeFile(Location location, long matchedRowCount) {
+    if (isSealed || !job.getPlan().mode().isRewrite()) {
+      throw StagewriteException.ofInvalidInput(
+          "Batch %d cannot remove %s: %s",
+          batchIndex,
+          location,
+          isSealed
+              ? "its attempt was already staged"
+              : "its job has mode=" + job.getPlan().mode().getOptionValue());
+    }
+    removedFiles.add(new Fragment.RemovedFile(location, matchedRowCount));
+  }
+
   /** Stages the written files, as {@link #stageFragment(JsonNode)} does. */
   public Optional<Fragment> stageFragment() {
     return stageFragment(null);
@@ -97,7 +118,14 @@ public final class Attempt {
           startedFileCount.get());
     }
     Fragment fragment =
-        new Fragment(batchIndex, layout.generation(), generation, id, writtenFiles, producer);
+        new Fragment(
+            batchIndex,
+            layout.generation(),
+            generation,
+            id,
+            writtenFiles,
+            producer,
+            List.copyOf(removedFiles));
     RecordFormat<Fragment> format =
         layout.generation() == 0 ? Fragment.FORMAT.toVersion1() : Fragment.FORMAT;
     return format.createRecord(

@@ -43,7 +43,7 @@ public final class Job {
 
   /** Ends the message of a failure that only a new plan can overcome. */
   public static final String RESTART_ADVICE =
-      "To redo the job under the same id, repeat 'run' or 'job open' with --restart";
+      "To redo the job under the same id, repeat the command that opened it with --restart";
 
   /** The largest integer that every JSON parser reads exactly. */
   private static final long GENERATION_BOUND = 1L << 53;

@@ -7,6 +7,7 @@ import dev.stagewrite.core.table.TableDefinition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a producer declares before any batch runs.
@@ -19,6 +20,7 @@ import java.util.Map;
  * @param producer the producer's own description of the job; the protocol only stores it
  * @param attachments named files that are stored with the plan
  * @param properties the table properties that the commit sets
+ * @param rewrite present exactly if {@link WriteMode#isRewrite}
  */
 public record JobDefinition(
     WriteMode mode,
@@ -28,13 +30,36 @@ public record JobDefinition(
     List<StageDefinition> stages,
     JsonNode producer,
     Map<String, Payload> attachments,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    @Nullable Rewrite rewrite) {
   /** Copies the caller's collections. */
   public JobDefinition {
     stages = List.copyOf(stages);
     producer = producer.deepCopy();
     attachments = Map.copyOf(attachments);
     properties = Map.copyOf(properties);
+  }
+
+  /** Defines a job without a {@link Rewrite}. */
+  public JobDefinition(
+      WriteMode mode,
+      TableDefinition definition,
+      boolean readsTable,
+      boolean isDeterministic,
+      List<StageDefinition> stages,
+      JsonNode producer,
+      Map<String, Payload> attachments,
+      Map<String, String> properties) {
+    this(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        stages,
+        producer,
+        attachments,
+        properties,
+        null);
   }
 
   /**
@@ -89,7 +114,22 @@ public record JobDefinition(
         stages,
         producer,
         attachments,
-        newProperties);
+        newProperties,
+        rewrite);
+  }
+
+  /** Returns a copy that replaces files of the version that its planner was given. */
+  public JobDefinition withRewrite(Rewrite newRewrite) {
+    return new JobDefinition(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        stages,
+        producer,
+        attachments,
+        properties,
+        newRewrite);
   }
 
   /** Returns the batch descriptions of all stages. */

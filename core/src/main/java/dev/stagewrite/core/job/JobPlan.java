@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored, immutable header of a plan. {@link JobDefinition} describes the shared components.
@@ -28,6 +29,7 @@ public record JobPlan(
     TableDefinition definition,
     Map<String, String> properties,
     long baseVersion,
+    @Nullable Rewrite rewrite,
     boolean readsTable,
     boolean isDeterministic,
     List<Stage> stages,

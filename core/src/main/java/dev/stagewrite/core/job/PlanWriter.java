@@ -42,6 +42,12 @@ record PlanWriter(Table table, int rangeSize) {
       JobDefinition definition,
       Optional<TableHead> head) {
     checkColumnTypes(definition.definition().parseSpec().schema());
+    Rewrite rewrite = definition.rewrite();
+    if (definition.mode().isRewrite() != (rewrite != null)) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has mode=%s, which does not go with rewrite=%s",
+          jobId, definition.mode().getOptionValue(), rewrite);
+    }
     List<Stage> stages = reserveIndexes(definition.stages());
     List<?> inputs = definition.batchInputs();
     checkBatchCount(inputs.size());
@@ -54,6 +60,15 @@ record PlanWriter(Table table, int rangeSize) {
         .attachments()
         .forEach(
             (name, payload) -> lastFiles.put(Job.getAttachmentLocation(prefix, name), payload));
+    if (rewrite != null) {
+      BaseFiles baseFiles =
+          BaseFiles.of(
+              BaseFiles.scanFiles(
+                  table, head.orElse(null), rewrite, definition.definition().parseSpec().schema()));
+      lastFiles.put(
+          prefix.resolve(BaseFiles.OBJECT_NAME),
+          Payload.of(BaseFiles.FORMAT.encodeRecord(baseFiles)));
+    }
     List<String> chunkHashes =
         parallelism.map(
             IntStream.range(0, (inputs.size() + CHUNK_SIZE - 1) / CHUNK_SIZE).boxed().toList(),
@@ -81,6 +96,7 @@ record PlanWriter(Table table, int rangeSize) {
             definition.definition(),
             new TreeMap<>(definition.properties()),
             head.map(TableHead::getCurrentVersion).orElse(0L),
+            rewrite,
             definition.readsTable(),
             definition.isDeterministic(),
             stages,

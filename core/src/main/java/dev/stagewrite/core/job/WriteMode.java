@@ -11,7 +11,20 @@ public enum WriteMode {
   /** Keeps all rows. */
   APPEND,
   /** Replaces the partitions that the job wrote to. */
-  OVERWRITE_PARTITIONS;
+  OVERWRITE_PARTITIONS,
+  /** Replaces the rows that satisfy a condition. */
+  OVERWRITE_WHERE,
+  /** Replaces the rows that have a key of the job's result. */
+  UPSERT,
+  /** Removes the rows that satisfy a condition. */
+  DELETE,
+  /** Replaces files by others with the same rows. */
+  COMPACT;
+
+  /** Returns whether a job replaces single files that it read, and so needs a {@link Rewrite}. */
+  public boolean isRewrite() {
+    return this == OVERWRITE_WHERE || this == UPSERT || this == DELETE || this == COMPACT;
+  }
 
   /** Returns the name that users write, such as {@code overwrite-partitions}. */
   public String getOptionValue() {
@@ -21,7 +34,7 @@ public enum WriteMode {
   /** Parses the name that users write. */
   public static WriteMode parse(String text) {
     return Stream.of(values())
-        .filter(mode -> mode.getOptionValue().equalsIgnoreCase(text))
+        .filter(mode -> !mode.isRewrite() && mode.getOptionValue().equalsIgnoreCase(text))
         .findAny()
         .orElseThrow(
             () ->

@@ -40,7 +40,7 @@ final class Simulation {
                       new JobActors(
                           world,
                           "job-" + index,
-                          WriteMode.values()[world.random().nextInt(WriteMode.values().length)],
+                          WriteMode.values()[world.random().nextInt(3)],
                           index == 0 ? 4 : 1))
               .toList();
       startFaultyActors(jobs);

@@ -1,0 +1,139 @@
+package dev.stagewrite.core.commit;
+
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.DataFileChecksums;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Rewrites the manifests of a version's parent, with DELETED entries for the files that a job
+ * removes.
+ */
+final class FileRemover {
+  private static final int MANIFEST_CONCURRENCY = 16;
+  private static final Schema SNAPSHOT_ID_SCHEMA =
+      new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
+
+  /** A manifest of the new version, and the size of the files that it marks as deleted. */
+  record Result(ManifestDescriptor manifest, long deletedSizeBytes) {}
+
+  /** Selects the files to remove. */
+  interface Selector {
+    /** Returns false only if {@code manifest} has no such file. */
+    boolean mayOverlap(ManifestDescriptor manifest);
+
+    boolean isReplaced(DataFile file);
+  }
+
+  /** Selects files by their locations. */
+  record LocationSelector(Set<Location> locations) implements Selector {
+    @Override
+    public boolean mayOverlap(ManifestDescriptor manifest) {
+      return !locations.isEmpty();
+    }
+
+    @Override
+    public boolean isReplaced(DataFile file) {
+      return locations.contains(Location.parse(file.location()));
+    }
+  }
+
+  private final Job job;
+  private final Selector selector;
+  private final IntFunction<PartitionSpec> specOfId;
+
+  /** {@code specOfId} returns a spec of the table, bound to its schema after the commit. */
+  FileRemover(Job job, Selector selector, IntFunction<PartitionSpec> specOfId) {
+    this.job = job;
+    this.selector = selector;
+    this.specOfId = specOfId;
+  }
+
+  /** Returns {@code manifests} with a written replacement for each one that has selected files. */
+  List<Result> rewriteManifests(
+      List<ManifestDescriptor> manifests, long snapshotId, long sequenceNumber) {
+    Map<Location, Result> replacements = new ConcurrentHashMap<>();
+    job.getTable()
+        .getEnvironment()
+        .parallelism()
+        .limitTo(MANIFEST_CONCURRENCY)
+        .forEach(
+            manifests.stream().filter(selector::mayOverlap).toList(),
+            manifest ->
+                replacements.put(
+                    manifest.location(), rewriteManifest(manifest, snapshotId, sequenceNumber)));
+    return manifests.stream()
+        .map(manifest -> replacements.getOrDefault(manifest.location(), new Result(manifest, 0)))
+        .toList();
+  }
+
+  private Result rewriteManifest(
+      ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
+    Table table = job.getTable();
+    PartitionSpec spec = specOfId.apply(manifest.specId());
+    byte[] content = table.getStore().readObject(manifest.location());
+    List<DataFile> liveFiles = new ArrayList<>();
+    SnapshotFiles.forEachLiveFile(manifest, content, spec, file -> liveFiles.add(file.copy()));
+    if (liveFiles.stream().noneMatch(selector::isReplaced)) {
+      return new Result(manifest, 0);
+    }
+    DataFileChecksums checksums =
+        DataFileChecksums.read(table.getStore(), manifest.location(), content);
+    List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
+    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId);
+    long deletedSizeBytes = 0;
+    for (DataFile file : liveFiles) {
+      if (selector.isReplaced(file)) {
+        encoder.deleteFile(file);
+        deletedSizeBytes += file.fileSizeInBytes();
+      } else {
+        encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
+      }
+    }
+    Map<Location, byte[]> files = new TreeMap<>();
+    ManifestDescriptor rewritten =
+        encoder.finishManifest(files).assignSnapshot(snapshotId, sequenceNumber);
+    files.forEach(table::writeFile);
+    return new Result(rewritten, deletedSizeBytes);
+  }
+
+  /**
+   * Reads the snapshot id of each entry, which Iceberg's public manifest reader does not expose.
+   */
+  private static List<Long> readSnapshotIds(ManifestDescriptor manifest, byte[] content) {
+    List<Long> snapshotIds = new ArrayList<>();
+    try (CloseableIterable<StructLike> entries =
+        InternalData.read(FileFormat.AVRO, new InMemoryInputFile(content))
+            .project(SNAPSHOT_ID_SCHEMA)
+            .build()) {
+      entries.forEach(
+          entry ->
+              snapshotIds.add(
+                  Objects.requireNonNullElse(entry.get(0, Long.class), manifest.snapshotId())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshotIds;
+  }
+}
