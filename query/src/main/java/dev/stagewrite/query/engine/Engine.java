@@ -39,6 +39,7 @@ public final class Engine implements AutoCloseable {
 
   private final ScratchDirectory scratch;
   private final DuckDBConnection connection;
+  private final boolean isUtc;
   private volatile boolean isCancelled;
   private boolean isClosed;
 
@@ -57,6 +58,7 @@ public final class Engine implements AutoCloseable {
   /** Starts an instance with a new scratch directory. */
   public Engine(EngineSettings settings) {
     NativeLibraries.loadLibraries();
+    isUtc = settings.timeZone().matches("(?i)(Etc/)?(UTC|GMT)");
     scratch = new ScratchDirectory(settings.scratchRoot());
     Path directory = scratch.getPath();
     try {
@@ -105,6 +107,11 @@ public final class Engine implements AutoCloseable {
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
     return properties;
+  }
+
+  /** Returns whether the session's time zone is UTC. */
+  public boolean isUtc() {
+    return isUtc;
   }
 
   /** Returns this engine's own directory, which SQL can read and write. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.input.parquet.BitmapColumn;
 import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.input.parquet.FieldNode;
@@ -107,9 +108,12 @@ final class ColumnConversions {
    */
   String formatSelect(String sourceSql, Set<String> unconvertedNames) {
     StringJoiner selectList = new StringJoiner(", ").setEmptyValue("NULL");
-    for (String name : typesByName.keySet()) {
+    for (Map.Entry<String, SqlType> column : typesByName.entrySet()) {
+      String name = column.getKey();
       selectList.add(
-          (unconvertedNames.contains(name) ? "" : formatValue(name) + " AS ")
+          (unconvertedNames.contains(name)
+                  ? ""
+                  : EngineGuards.guardParquetColumn(formatValue(name), column.getValue()) + " AS ")
               + Sql.quoteIdentifier(name));
     }
     return "SELECT "
