@@ -17,6 +17,16 @@ public interface StagewriteTableFunction<B, S> extends DuckDBTableFunction<B, S,
   /** Fills the vectors of {@code chunk}, and returns the row count, which is 0 at the end. */
   int fillChunk(S state, ByteBuffer chunk);
 
+  /** Returns the state of one of an execution's threads, which {@code threadKey} identifies. */
+  default S selectThreadState(S state, Object threadKey) {
+    return state;
+  }
+
+  @Override
+  default Object localInit(DuckDBTableFunctionInitInfo info) {
+    return new Object();
+  }
+
   @Override
   default long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
     throw new UnsupportedOperationException("The function must be added with registerFunction");
@@ -30,7 +40,10 @@ public interface StagewriteTableFunction<B, S> extends DuckDBTableFunction<B, S,
           @Override
           public void executeFunction(ByteBuffer info, ByteBuffer chunk) {
             try {
-              S state = stateType.cast(DuckDBBindings.duckdb_function_get_init_data(info));
+              S state =
+                  selectThreadState(
+                      stateType.cast(DuckDBBindings.duckdb_function_get_init_data(info)),
+                      DuckDBBindings.duckdb_function_get_local_init_data(info));
               DuckDBBindings.duckdb_data_chunk_set_size(chunk, fillChunk(state, chunk));
             } catch (Throwable e) {
               DuckDBBindings.duckdb_function_set_error(info, e.toString().getBytes(UTF_8));
@@ -44,6 +57,7 @@ public interface StagewriteTableFunction<B, S> extends DuckDBTableFunction<B, S,
       DuckDBBindings.duckdb_table_function_set_extra_info(function, wrapper);
       DuckDBBindings.duckdb_table_function_set_bind(function);
       DuckDBBindings.duckdb_table_function_set_init(function);
+      DuckDBBindings.duckdb_table_function_set_local_init(function);
       DuckDBBindings.duckdb_table_function_set_function(function);
       if (DuckDBBindings.duckdb_register_table_function(connection.connRef, function) != 0) {
         throw new SQLException("Cannot register the table function " + name);

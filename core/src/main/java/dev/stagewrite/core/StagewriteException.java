@@ -5,7 +5,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** An operational failure. Callers branch on {@link #getCode()}, never on the message. */
-public final class StagewriteException extends RuntimeException {
+public class StagewriteException extends RuntimeException {
   private static final long serialVersionUID = 1L;
   private final ErrorCode code;
 

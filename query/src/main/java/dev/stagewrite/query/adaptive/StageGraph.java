@@ -12,6 +12,10 @@ import dev.stagewrite.query.plan.TableSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * A query as the protocol stores it.
@@ -52,32 +56,40 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
               batches.size());
       stagePlans.add(sized);
       estimates.add(estimateSizes(sized, batches.size()));
-      List<Integer> dependencies =
+      Set<Integer> dependencies =
           stage.listExchanges().stream()
               .map(ExchangeSource::producerStage)
-              .distinct()
-              .sorted()
-              .toList();
+              .collect(Collectors.toCollection(TreeSet::new));
       boolean isPublished = stage.sink() instanceof TableSink;
       int groupCount =
           stage.listExchanges(ReadMode.SPLIT).size()
               + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
+      Optional<AdaptiveJoin> nextJoin = AdaptiveJoin.findByProbe(plan, definitions.size());
+      if (!isAdaptive || (groupCount == 0 && nextJoin.isEmpty())) {
+        definitions.add(StageDefinition.ofFixed(batches, List.copyOf(dependencies), isPublished));
+        continue;
+      }
+      nextJoin.ifPresent(join -> dependencies.add(join.buildStage()));
+      int reservedCount =
+          Math.max(1, described.size())
+              + groupCount
+                  * ExchangeDivider.MAXIMUM_COUNT_FACTOR
+                  * ExchangeSizer.MAXIMUM_PARTITION_COUNT;
+      AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, definitions.size()).orElse(null);
+      if (ownJoin != null) {
+        // This stage may run the batches of the probe stage, over that stage's sources.
+        StageDefinition probe = definitions.get(ownJoin.probeStage());
+        dependencies.addAll(probe.dependencies());
+        reservedCount = Math.max(reservedCount, probe.reservedBatchCount());
+      }
       definitions.add(
-          isAdaptive && groupCount > 0
-              ? StageDefinition.ofAdaptive(
-                  described,
-                  described.size()
-                      + groupCount
-                          * ExchangeDivider.MAXIMUM_COUNT_FACTOR
-                          * ExchangeSizer.MAXIMUM_PARTITION_COUNT,
-                  dependencies,
-                  isPublished)
-              : StageDefinition.ofFixed(batches, dependencies, isPublished));
+          StageDefinition.ofAdaptive(
+              described, reservedCount, List.copyOf(dependencies), isPublished));
     }
     return new StageGraph(plan.withStages(stagePlans), definitions);
   }
 
-  private static long limitEstimate(long sizeBytes) {
+  static long limitEstimate(long sizeBytes) {
     return Math.max(0, Math.min(MAXIMUM_ESTIMATE_BYTES, sizeBytes));
   }
 

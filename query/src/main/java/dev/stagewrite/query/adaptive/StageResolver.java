@@ -9,6 +9,7 @@ import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.JobStages;
+import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.StageDecision;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
@@ -90,9 +91,24 @@ public final class StageResolver {
         : OptionalLong.of(batches.get(offset).sumSizeBytes());
   }
 
+  /** Names the files or exchange partitions of a batch. It may read the plan. */
+  public String describeBatchInput(int batchIndex) {
+    return stages
+        .readBatch(batchIndex, null)
+        .describeInput(stages.readDecision(job.getPlan().getStageIndex(batchIndex)).plan());
+  }
+
   private StageRecord decideStage(int stageIndex) {
-    StagePlan stage = stages.getPlan().stages().get(stageIndex);
-    int scanBatchCount = job.getPlan().stages().get(stageIndex).inputCount();
+    QueryPlan plan = stages.getPlan();
+    StagePlan stage = plan.stages().get(stageIndex);
+    int scanStage = stageIndex;
+    AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, stageIndex).orElse(null);
+    if (ownJoin != null && stages.readBatchCount(ownJoin.probeStage()) == 0) {
+      StageDecision probe = stages.readDecision(ownJoin.probeStage());
+      stage = ownJoin.inlineProbe(stage, probe.plan());
+      scanStage = probe.scanStage();
+    }
+    int scanBatchCount = job.getPlan().stages().get(scanStage).inputCount();
     Map<Integer, ExchangeSizes> sizes = new HashMap<>();
     List<BatchDescription> batches =
         ExchangeDivider.divideSources(
@@ -103,11 +119,26 @@ public final class StageResolver {
     int batchCount = scanBatchCount + batches.size();
     long inputBytes =
         batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum()
-            + (scanBatchCount > 0 ? stage.estimatedInputBytes() : 0);
+            + (scanBatchCount > 0 ? StageGraph.limitEstimate(stage.estimatedInputBytes()) : 0);
+    long outputBytes =
+        StageGraph.limitEstimate(
+            (long)
+                ((double) stage.estimatedOutputBytes()
+                    * inputBytes
+                    / Math.max(1, stage.estimatedInputBytes())));
+    stage = sizer.assignPartitionCount(stage, Math.max(inputBytes, outputBytes), batchCount);
+    Integer keyFilterStage = null;
+    AdaptiveJoin nextJoin = AdaptiveJoin.findByProbe(plan, stageIndex).orElse(null);
+    if (nextJoin != null) {
+      ExchangeSizes build = index.measureStage(nextJoin.buildStage());
+      if (nextJoin.shouldBroadcast(plan, stage, build, outputBytes, batchCount)) {
+        batchCount = 0;
+      } else if (nextJoin.shouldFilter(plan.sizing(), build, outputBytes)) {
+        keyFilterStage = nextJoin.buildStage();
+      }
+    }
     return new StageRecord(
         batchCount,
-        Json.MAPPER.valueToTree(
-            new StageDecision(
-                sizer.assignPartitionCount(stage, inputBytes, batchCount), stageIndex, batches)));
+        Json.MAPPER.valueToTree(new StageDecision(stage, scanStage, batches, keyFilterStage)));
   }
 }

@@ -45,6 +45,11 @@ public record EngineSettings(
     return new EngineSettings(scratchRoot, threadCount, limitBytes, spillLimitBytes, timeZone);
   }
 
+  /** Returns these settings with another number of threads. */
+  public EngineSettings withThreadCount(int count) {
+    return new EngineSettings(scratchRoot, count, memoryLimitBytes, spillLimitBytes, timeZone);
+  }
+
   /** Returns these settings with another spill limit. */
   public EngineSettings withSpillLimitBytes(long limitBytes) {
     return new EngineSettings(scratchRoot, threadCount, memoryLimitBytes, limitBytes, timeZone);

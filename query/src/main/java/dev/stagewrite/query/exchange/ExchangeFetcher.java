@@ -3,6 +3,7 @@ package dev.stagewrite.query.exchange;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.exchange.block.BlockFile;
@@ -15,21 +16,31 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Copies a batch's segments from the objects of their producers to one local file. Thread-safe. */
 public final class ExchangeFetcher {
   static final int REQUEST_CONCURRENCY = 16;
 
+  private final Job job;
   private final Environment environment;
   private final ExchangeIndex index;
   private final Path scratchRoot;
+  private final Set<Location> lostLocations = ConcurrentHashMap.newKeySet();
 
   /** Keeps files that do not fit in memory below {@code scratchRoot}. */
   public ExchangeFetcher(Job job, ExchangeIndex index, Path scratchRoot) {
     this.environment = job.getTable().getEnvironment();
+    this.job = job;
     this.index = index;
     this.scratchRoot = scratchRoot;
   }
@@ -37,13 +48,67 @@ public final class ExchangeFetcher {
   /**
    * Fetches and verifies the segments that hold {@code range}, with one request for each producer.
    * {@code checkCancellation} runs before each request and may throw.
+   *
+   * @throws ExchangeLostException after it has tried all objects, so that it names every lost one
    */
   public FetchedExchange fetchRange(
       ExchangeSource source, ExchangeRange range, Runnable checkCancellation) {
-    List<ObjectRange> objects = index.findSegments(source.producerStage(), source.mode(), range);
+    List<ObjectRange> objects =
+        new ArrayList<>(index.findSegments(source.producerStage(), source.mode(), range));
     if (objects.isEmpty()) {
       return FetchedExchange.EMPTY;
     }
+    // Objects that were lost before are not tried again: reading one can take seconds to fail.
+    replaceObjects(objects, object -> lostLocations.contains(object.location()));
+    Set<Location> failedLocations = new HashSet<>();
+    while (true) {
+      Map<Location, StagewriteException> losses = new ConcurrentHashMap<>();
+      FetchedExchange fetched = fetchObjects(source, objects, losses, checkCancellation);
+      if (losses.isEmpty()) {
+        return fetched;
+      }
+      fetched.close();
+      lostLocations.addAll(losses.keySet());
+      failedLocations.addAll(losses.keySet());
+      replaceObjects(objects, object -> losses.containsKey(object.location()));
+      List<Integer> lostIndexes =
+          objects.stream()
+              .filter(object -> failedLocations.contains(object.location()))
+              .map(ObjectRange::batchIndex)
+              .toList();
+      if (!lostIndexes.isEmpty()) {
+        throw new ExchangeLostException(
+            "The exchange data of "
+                + lostIndexes.size()
+                + " batches of stage "
+                + source.producerStage()
+                + " is lost: "
+                + losses.values().iterator().next().getMessage(),
+            lostIndexes,
+            true);
+      }
+    }
+  }
+
+  private void replaceObjects(List<ObjectRange> objects, Predicate<ObjectRange> isLost) {
+    environment
+        .parallelism()
+        .limitTo(REQUEST_CONCURRENCY)
+        .forEach(
+            IntStream.range(0, objects.size())
+                .filter(position -> isLost.test(objects.get(position)))
+                .boxed()
+                .toList(),
+            position ->
+                LocationHint.findReplacement(job, objects.get(position))
+                    .ifPresent(replacement -> objects.set(position, replacement)));
+  }
+
+  private FetchedExchange fetchObjects(
+      ExchangeSource source,
+      List<ObjectRange> objects,
+      Map<Location, StagewriteException> losses,
+      Runnable checkCancellation) {
     long[] offsets = new long[objects.size() + 1];
     for (int position = 0; position < objects.size(); position++) {
       offsets[position + 1] = offsets[position] + objects.get(position).sumSizeBytes();
@@ -74,11 +139,19 @@ public final class ExchangeFetcher {
                           objects.size(),
                           position -> {
                             checkCancellation.run();
-                            objects
-                                .get(position)
-                                .readSegments(
-                                    environment.store(),
-                                    (offset, data) -> sink.write(offsets[position] + offset, data));
+                            try {
+                              objects
+                                  .get(position)
+                                  .readSegments(
+                                      environment.store(),
+                                      (offset, data) ->
+                                          sink.write(offsets[position] + offset, data));
+                            } catch (StagewriteException e) {
+                              if (!ExchangeLostException.indicatesLoss(e)) {
+                                throw e;
+                              }
+                              losses.put(objects.get(position).location(), e);
+                            }
                           }));
       return new FetchedExchange(new BlockFile(file.getPath(), sizeBytes, rowCount), file);
     } catch (IOException e) {

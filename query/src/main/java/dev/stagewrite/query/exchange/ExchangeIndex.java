@@ -215,8 +215,7 @@ public final class ExchangeIndex {
   }
 
   private IndexGroup rebuildGroup(GroupKey key, StagewriteException failure) {
-    if (failure.getCode() != ErrorCode.CORRUPT_DATA
-        && failure.getCode() != ErrorCode.OBJECT_CHANGED) {
+    if (!ExchangeLostException.indicatesLoss(failure)) {
       throw failure;
     }
     return buildGroup(key, WriteCondition.NONE);

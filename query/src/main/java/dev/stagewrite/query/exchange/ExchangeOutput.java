@@ -8,6 +8,8 @@ import dev.stagewrite.query.exchange.block.BlockInput;
 import dev.stagewrite.query.exchange.block.BlockOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The {@code producer} of the fragment record of a batch that wrote to an exchange.
@@ -15,11 +17,14 @@ import java.util.List;
  * @param indexCount one more than the highest index that a segment could have
  * @param decodedBytes the size of the rows in DuckDB's vectors
  * @param digest a hash of the rows, by which another attempt's output can stand in for this one
+ * @param isUnreduced whether the batch ran its stage's {@code unreducedSql}
  * @param encodedSegments for each segment its index, length, row count and CRC32C, as varints
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record ExchangeOutput(int indexCount, long decodedBytes, String digest, byte[] encodedSegments) {
-  static ExchangeOutput of(int indexCount, long decodedBytes, long digest, List<Segment> segments) {
+public record ExchangeOutput(
+    int indexCount, long decodedBytes, String digest, boolean isUnreduced, byte[] encodedSegments) {
+  static ExchangeOutput of(
+      int indexCount, long decodedBytes, long digest, boolean isUnreduced, List<Segment> segments) {
     BlockOutput output = new BlockOutput();
     for (Segment segment : segments) {
       output.writeVarint(segment.index());
@@ -28,10 +33,11 @@ record ExchangeOutput(int indexCount, long decodedBytes, String digest, byte[] e
       output.writeVarint(Integer.toUnsignedLong(segment.crc32c()));
     }
     return new ExchangeOutput(
-        indexCount, decodedBytes, Long.toHexString(digest), output.toByteArray());
+        indexCount, decodedBytes, Long.toHexString(digest), isUnreduced, output.toByteArray());
   }
 
-  static ExchangeOutput of(Fragment fragment) {
+  /** Returns the output that a record describes. */
+  public static ExchangeOutput of(Fragment fragment) {
     return Json.decodeTree(
         requireNonNull(fragment.producer()),
         ExchangeOutput.class,
@@ -54,5 +60,16 @@ record ExchangeOutput(int indexCount, long decodedBytes, String digest, byte[] e
       offset += segment.length();
     }
     return segments;
+  }
+
+  /** Returns whether each segment of {@code other} can stand in for this output's. */
+  boolean hasSameRows(ExchangeOutput other) {
+    return digest.equals(other.digest)
+        && indexCount == other.indexCount
+        && getRowCounts().equals(other.getRowCounts());
+  }
+
+  private Map<Integer, Long> getRowCounts() {
+    return decodeSegments().stream().collect(Collectors.toMap(Segment::index, Segment::rowCount));
   }
 }

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -30,7 +31,7 @@ final class ExchangeSpool implements AutoCloseable {
   private final long heapLimitBytes;
   private final List<StoredRun> runs = new ArrayList<>();
   private final List<Path> paths = new ArrayList<>();
-  private long sizeBytes;
+  private final AtomicLong sizeBytes = new AtomicLong();
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record StoredRun(ByteBuffer content, int[] offsets, int[] rowCounts) {
@@ -45,14 +46,14 @@ final class ExchangeSpool implements AutoCloseable {
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return sizeBytes.get();
   }
 
   void addRun(BlockWriter.Run run) {
     int length = run.offsets()[run.rowCounts().length];
-    sizeBytes += length;
+
     ByteBuffer content =
-        sizeBytes <= heapLimitBytes
+        sizeBytes.addAndGet(length) <= heapLimitBytes
             ? ByteBuffer.wrap(Arrays.copyOf(run.bytes(), length))
             : spillBytes(run.bytes(), length);
     runs.add(new StoredRun(content, run.offsets(), run.rowCounts()));
@@ -137,8 +138,8 @@ final class ExchangeSpool implements AutoCloseable {
                 .flatMap(partition -> runs.stream().map(run -> run.slicePartition(partition)))
                 .iterator();
     try {
-      if (sizeBytes <= heapLimitBytes) {
-        ByteBuffer content = ByteBuffer.allocate((int) sizeBytes);
+      if (sizeBytes.get() <= heapLimitBytes) {
+        ByteBuffer content = ByteBuffer.allocate(sizeBytes.intValue());
         slices.forEach(content::put);
         return Payload.of(content.array());
       }

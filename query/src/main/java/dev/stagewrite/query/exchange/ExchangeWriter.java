@@ -1,9 +1,11 @@
 package dev.stagewrite.query.exchange;
 
-import dev.stagewrite.core.Json;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockWriter;
+import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeColumn;
@@ -14,13 +16,31 @@ import dev.stagewrite.query.plan.StagePlan;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the result of a stage's query into an exchange object. */
-public final class ExchangeWriter {
+public final class ExchangeWriter implements AutoCloseable {
   /** The smallest unit in which an exchange without keys can be divided among batches. */
   private static final long SEQUENCE_SEGMENT_BYTES = 1 << 20;
 
-  private ExchangeWriter() {}
+  /**
+   * More would only lengthen the runs of wide rows or thousands of partitions, with little gain.
+   */
+  private static final long MAXIMUM_BUFFER_BYTES = 128L << 20;
+
+  private final ExchangeSink sink;
+  private final boolean isOrdered;
+  private final long bufferBytes;
+  private final ExchangeSpool spool;
+  private @Nullable BlockWriter blocks;
+
+  /** Creates a writer that uses about {@code heapLimitBytes} of the heap, and files beyond that. */
+  public ExchangeWriter(StagePlan stage, ScratchSpace scratchSpace, long heapLimitBytes) {
+    sink = (ExchangeSink) stage.sink();
+    isOrdered = stage.reproducibility() != Reproducibility.SAME_ROWS;
+    bufferBytes = Math.min(MAXIMUM_BUFFER_BYTES, heapLimitBytes / 3);
+    spool = new ExchangeSpool(scratchSpace, bufferBytes);
+  }
 
   /** Returns a query that gives the columns of {@code sql} the names and types of {@code sink}. */
   public static String formatConversion(ExchangeSink sink, String sql) {
@@ -41,7 +61,7 @@ public final class ExchangeWriter {
   /** Returns the query that {@link #writeRows} needs for the rows of {@code sql}. */
   public static String formatQuery(ExchangeSink sink, String sql) {
     String rowsSql = formatConversion(sink, sql);
-    return sink.partitionCount() == 1
+    return sink.keyColumns().isEmpty()
         ? rowsSql
         : "SELECT *, " + formatHash(sink) + " FROM (" + rowsSql + ")";
   }
@@ -49,7 +69,7 @@ public final class ExchangeWriter {
   /**
    * DuckDB's hash tables use the low and high bits of the first hash, so partitions use a second.
    */
-  static String formatHash(ExchangeSink sink) {
+  public static String formatHash(ExchangeSink sink) {
     return sink.keyColumns().stream()
         .map(Sql::quoteIdentifier)
         .collect(Collectors.joining(", ", "hash(hash(", "))"));
@@ -61,40 +81,51 @@ public final class ExchangeWriter {
         .formatted(formatHash(sink), range.partCount(), range.firstPart(), range.endPart() - 1);
   }
 
-  /** Runs {@code query} and encodes its rows, in about {@code heapLimitBytes} of the heap. */
-  public static ExchangeFile writeRows(
-      ResultStream query,
-      RowType rowType,
-      StagePlan stage,
-      ScratchSpace scratchSpace,
-      long heapLimitBytes) {
-    ExchangeSink sink = (ExchangeSink) stage.sink();
-    boolean isOrdered = stage.reproducibility() != Reproducibility.SAME_ROWS;
-    boolean hasKeys = !sink.keyColumns().isEmpty();
-    ExchangeSpool spool = new ExchangeSpool(scratchSpace, heapLimitBytes / 3);
-    try (BlockWriter writer =
-        new BlockWriter(
-            rowType, sink.partitionCount(), heapLimitBytes / 3, isOrdered, spool::addRun)) {
-      writer.writeRows(query);
+  /**
+   * Runs {@code query} and encodes the rows that pass {@code keyFilter}, after those of earlier
+   * calls.
+   */
+  public void writeRows(ResultStream query, RowType rowType, @Nullable KeyFilter keyFilter) {
+    if (blocks == null) {
+      blocks =
+          new BlockWriter(rowType, sink.partitionCount(), bufferBytes, isOrdered, spool::addRun);
+    }
+    blocks.writeRows(query, keyFilter);
+  }
+
+  /** Returns the size of the rows encoded so far. Any thread may call it. */
+  public long getSizeBytes() {
+    return spool.getSizeBytes();
+  }
+
+  /** Returns the object, whose payload is valid until this writer is closed. */
+  public ExchangeFile finishFile(boolean isUnreduced) {
+    try (BlockWriter finished = requireNonNull(blocks)) {
+      blocks = null;
+      boolean hasKeys = !sink.keyColumns().isEmpty();
       // Another attempt's output can replace a segment only if it puts the same rows there.
       List<Segment> segments =
           hasKeys || !isOrdered
               ? spool.describePartitions(sink.partitionCount())
               : spool.describeSequence(SEQUENCE_SEGMENT_BYTES);
-      ExchangeOutput output =
-          ExchangeOutput.of(
-              hasKeys ? sink.partitionCount() : segments.size(),
-              writer.getDecodedBytes(),
-              writer.getDigest(),
-              segments);
       return new ExchangeFile(
           spool.mergeRuns(sink.partitionCount()),
           segments.stream().mapToLong(Segment::rowCount).sum(),
-          Json.MAPPER.valueToTree(output),
-          spool::close);
-    } catch (RuntimeException | Error e) {
-      spool.close();
-      throw e;
+          ExchangeOutput.of(
+              hasKeys ? sink.partitionCount() : segments.size(),
+              finished.getDecodedBytes(),
+              finished.getDigest(),
+              isUnreduced,
+              segments));
     }
+  }
+
+  @Override
+  public void close() {
+    if (blocks != null) {
+      blocks.close();
+      blocks = null;
+    }
+    spool.close();
   }
 }

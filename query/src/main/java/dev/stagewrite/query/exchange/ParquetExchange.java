@@ -93,12 +93,10 @@ public final class ParquetExchange {
       return new ExchangeFile(
           Payload.of(contents.stream().flatMap(content -> content.getBuffers().stream()).toList()),
           files.stream().mapToLong(SegmentFile::rowCount).sum(),
-          Json.MAPPER.valueToTree(
-              new Segments(
-                  files.stream().mapToInt(SegmentFile::partition).toArray(),
-                  contents.stream().mapToLong(Payload::getSizeBytes).toArray(),
-                  contents.stream().mapToInt(Payload::getCrc32c).toArray())),
-          () -> {});
+          new Segments(
+              files.stream().mapToInt(SegmentFile::partition).toArray(),
+              contents.stream().mapToLong(Payload::getSizeBytes).toArray(),
+              contents.stream().mapToInt(Payload::getCrc32c).toArray()));
     } finally {
       ScratchDirectory.deleteRecursively(directory);
     }

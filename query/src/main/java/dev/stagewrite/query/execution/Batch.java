@@ -1,28 +1,19 @@
 package dev.stagewrite.query.execution;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.exchange.ExchangeLostException;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.ReadMode;
-import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSource;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,20 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Batch implements AutoCloseable {
   private final BatchRunner runner;
-  private final Attempt attempt;
-  private final StagePlan stage;
-  private final BatchDescription description;
-  private final boolean isOnlyBatch;
-  private final BatchSink sink;
-  private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
+  private final BatchTask task;
+  private final BatchComputation computation;
 
   /** The sources that no other batch shares. */
   private final Queue<BatchSource> ownedSources = new ConcurrentLinkedQueue<>();
 
   private List<BatchSource> sources = List.of();
   private Phase nextPhase = Phase.FETCH;
-  private ScanReader scanReader = ScanReader.DUCKDB;
-  private @Nullable JsonNode outputDescription;
+
+  /** The batch's record, if this attempt found its input gone and is not needed (rule 15). */
+  private @Nullable Fragment existingRecord;
+
   private boolean isClosed;
   private volatile boolean isCancelled;
 
@@ -56,131 +45,92 @@ public final class Batch implements AutoCloseable {
     NONE
   }
 
-  Batch(
-      BatchRunner runner,
-      Attempt attempt,
-      StagePlan stage,
-      BatchDescription description,
-      boolean isOnlyBatch) {
+  Batch(BatchRunner runner, BatchTask task) {
     this.runner = runner;
-    this.attempt = attempt;
-    this.stage = stage;
-    this.description = description;
-    this.isOnlyBatch = isOnlyBatch;
-    this.sink = runner.createSink(attempt, stage, this::checkNotCancelled);
+    this.task = task;
+    this.computation = runner.createComputation(task, this::checkNotCancelled);
   }
 
   /**
    * Returns the stored size of the rows that only this batch of its stage reads, or an estimate.
    */
   public long getInputSizeBytes() {
-    return description.equals(BatchDescription.EMPTY)
-        ? stage.estimatedInputBytes()
-        : description.sumSizeBytes();
+    return task.description().equals(BatchDescription.EMPTY)
+        ? task.getStage().estimatedInputBytes()
+        : task.description().sumSizeBytes();
   }
 
-  /** Returns the size of the files that the compute phase produced. */
+  /**
+   * Returns the size of the files that the compute phase has produced so far. Any thread may call
+   * it.
+   */
   public long getOutputSizeBytes() {
-    return sink.getSizeBytes();
+    return computation.getSink().getSizeBytes();
+  }
+
+  /**
+   * Returns the largest sampled size of the temporary files of the query. Any thread may call it.
+   */
+  public long getSpilledBytes() {
+    return computation.getSpilledBytes();
   }
 
   /** Returns what read the batch's largest SPLIT scan in the compute phase. */
   public synchronized ScanReader getScanReader() {
-    return scanReader;
+    return computation.getScanReader();
   }
 
   /** Names the batch's input, for error messages. */
   public String describeInput() {
-    StringJoiner names = new StringJoiner(", ").setEmptyValue("the only batch of its query stage");
-    description.splits().values().forEach(split -> names.add(split.describeInput()));
-    stage.listExchanges().stream()
-        .filter(source -> description.ranges().containsKey(source.viewName()))
-        .forEach(source -> names.add("rows of query stage " + source.producerStage()));
-    return names.toString();
+    return task.description().describeInput(task.getStage());
   }
 
   /**
    * Copies the batch's input to local files. Throws FRAGMENTS_MISSING unless the batches that it
    * reads are staged.
+   *
+   * @throws ExchangeLostException if their data is lost and this attempt is needed
    */
   public synchronized void fetchInput() {
-    runPhase(
-        Phase.FETCH,
-        () -> sources = runner.getParallelism().map(stage.sources(), this::fetchSource));
+    try {
+      runPhase(Phase.FETCH, this::fetchSources);
+    } catch (ExchangeLostException e) {
+      closeInput();
+      existingRecord =
+          runner
+              .getJob()
+              .findFragment(task.batchIndex(), null)
+              .filter(record -> task.lostRecord() == null)
+              .orElseThrow(() -> e);
+    }
+  }
+
+  private void fetchSources() {
+    List<Supplier<BatchSource>> fetches = new ArrayList<>();
+    task.getStage().sources().forEach(source -> fetches.add(() -> fetchSource(source)));
+    Integer buildStage = task.decision().keyFilterStage();
+    if (buildStage != null) {
+      fetches.add(() -> runner.getFetcher().fetchKeyFilter(buildStage, this::checkNotCancelled));
+    }
+    sources = runner.getJob().getTable().getEnvironment().parallelism().map(fetches, Supplier::get);
   }
 
   private BatchSource fetchSource(StageSource source) {
-    if (source.mode() == ReadMode.WHOLE && !isOnlyBatch) {
+    if (source.mode() == ReadMode.WHOLE && !task.isOnlyBatch()) {
       return runner.getFetcher().fetchShared(source, this::checkNotCancelled);
     }
     BatchSource fetched =
-        runner.getFetcher().fetchSource(source, description, this::checkNotCancelled);
+        runner.getFetcher().fetchSource(source, task.description(), this::checkNotCancelled);
     ownedSources.add(fetched);
     return fetched;
   }
 
   /** Runs the stage's query, encodes its rows, and frees the fetched input. */
   public synchronized void computeResult() {
-    runPhase(
-        Phase.COMPUTE,
-        () -> {
-          BatchEngine engine = runner.acquireEngine();
-          boolean hasSucceeded = false;
-          try {
-            runningEngine.set(engine.getEngine());
-            checkNotCancelled();
-            runQuery(engine);
-            hasSucceeded = true;
-          } catch (StagewriteException e) {
-            throw explainFailure(e);
-          } finally {
-            // Whoever takes the engine out of the reference owns it, so cancel() never hits a later
-            // batch.
-            if (runningEngine.getAndSet(null) != null && hasSucceeded) {
-              runner.releaseEngine(engine);
-            } else {
-              engine.close();
-            }
-          }
-          closeInput();
-        });
-  }
-
-  private void runQuery(BatchEngine engine) {
-    List<BatchSource> orderedSources = new ArrayList<>(sources);
-    // A stage of one batch does not recover the time that compiling the scan function takes.
-    selectSources(SplitScan.class)
-        .filter(scan -> !isOnlyBatch)
-        .max(Comparator.comparingLong(SplitScan::getSizeBytes))
-        .ifPresent(
-            scan -> {
-              scanReader =
-                  scan.chooseReader(
-                      stage.hints().firstRankWindow(), () -> listLabels(engine.getEngine()));
-              // Its view decides the ENUM type of the others.
-              Collections.swap(orderedSources, 0, orderedSources.indexOf(scan));
-            });
-    engine.disableOptimizers(stage.hints().disabledOptimizers());
-    BatchQuery query = new BatchQuery(engine);
-    query.runWithViews(orderedSources, () -> sink.computeOutput(query));
-  }
-
-  private Set<String> listLabels(Engine engine) {
-    return selectSources(WholeScan.class)
-        .flatMap(scan -> scan.listLabels(engine).stream())
-        .collect(Collectors.toSet());
-  }
-
-  private <T> Stream<T> selectSources(Class<T> type) {
-    return sources.stream().filter(type::isInstance).map(type::cast);
-  }
-
-  private StagewriteException explainFailure(StagewriteException failure) {
-    StagewriteException explained = failure;
-    for (BatchSource fetched : sources) {
-      explained = fetched.explainFailure(explained);
+    if (existingRecord == null) {
+      runPhase(Phase.COMPUTE, () -> computation.computeResult(sources));
+      closeInput();
     }
-    return explained;
   }
 
   /**
@@ -190,10 +140,13 @@ public final class Batch implements AutoCloseable {
    * @return the record that won; empty if the job has ended
    */
   public synchronized Optional<Fragment> stageResult(Runnable beforeStaging) {
-    runPhase(Phase.STAGE, () -> outputDescription = sink.uploadFiles());
+    if (existingRecord != null) {
+      return Optional.of(existingRecord);
+    }
+    runPhase(Phase.STAGE, computation.getSink()::uploadFiles);
     beforeStaging.run();
     checkNotCancelled();
-    return attempt.stageFragment(outputDescription);
+    return computation.getSink().stageFragment();
   }
 
   /**
@@ -205,7 +158,7 @@ public final class Batch implements AutoCloseable {
     if (nextPhase != phase) {
       throw new IllegalStateException(
           "Batch "
-              + attempt.getBatchIndex()
+              + task.batchIndex()
               + " cannot run phase "
               + phase
               + "; the next phase is "
@@ -214,18 +167,15 @@ public final class Batch implements AutoCloseable {
     nextPhase = Phase.NONE;
     try {
       action.run();
+    } catch (ExchangeLostException e) {
+      throw e;
     } catch (StagewriteException | UncheckedIOException e) {
       checkNotCancelled();
       ErrorCode code =
           e instanceof StagewriteException failure ? failure.getCode() : ErrorCode.FAILURE;
       throw new StagewriteException(
           code == ErrorCode.INVALID_INPUT ? ErrorCode.DATA_ERROR : code,
-          "Batch "
-              + attempt.getBatchIndex()
-              + " ("
-              + describeInput()
-              + ") failed: "
-              + e.getMessage(),
+          "Batch " + task.batchIndex() + " (" + describeInput() + ") failed: " + e.getMessage(),
           e);
     }
     nextPhase =
@@ -239,16 +189,12 @@ public final class Batch implements AutoCloseable {
   /** Interrupts the query and makes all later phases fail. Any thread may call it. */
   public void cancel() {
     isCancelled = true;
-    Engine engine = runningEngine.getAndSet(null);
-    if (engine != null) {
-      engine.cancel();
-    }
+    computation.cancel();
   }
 
   private void checkNotCancelled() {
     if (isCancelled) {
-      throw StagewriteException.of(
-          ErrorCode.FAILURE, "Batch %d was cancelled", attempt.getBatchIndex());
+      throw StagewriteException.of(ErrorCode.FAILURE, "Batch %d was cancelled", task.batchIndex());
     }
   }
 
@@ -270,7 +216,7 @@ public final class Batch implements AutoCloseable {
       isClosed = true;
       try {
         closeInput();
-        sink.close();
+        computation.close();
       } finally {
         runner.releaseReference();
       }

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchEngine implements AutoCloseable {
   private final Engine engine;
-  private final int threadCount;
+  private final EngineSettings settings;
   private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
   private List<String> disabledOptimizers = List.of();
@@ -32,17 +33,17 @@ final class BatchEngine implements AutoCloseable {
   /** A query, the statements that create its views, and the columns of their table functions. */
   record Preparation(List<String> statements, List<Object> signatures, String sql) {}
 
-  BatchEngine(Engine engine, int threadCount) {
+  BatchEngine(Engine engine, EngineSettings settings) {
     this.engine = engine;
-    this.threadCount = threadCount;
+    this.settings = settings;
   }
 
   Engine getEngine() {
     return engine;
   }
 
-  int getThreadCount() {
-    return threadCount;
+  EngineSettings getSettings() {
+    return settings;
   }
 
   ScanFunction getScanFunction() {

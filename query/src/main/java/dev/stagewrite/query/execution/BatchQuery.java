@@ -3,6 +3,7 @@ package dev.stagewrite.query.execution;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.plan.ExchangeRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 /** Collects the views of one batch's sources, and prepares a query of them. */
 final class BatchQuery {
   private final BatchEngine engine;
+  private final int pass;
+  private final int passCount;
   private final List<String> statements = new ArrayList<>();
   private final List<Object> signatures = new ArrayList<>();
   private @Nullable String enumType;
   private int exchangeCount;
 
-  BatchQuery(BatchEngine engine) {
+  BatchQuery(BatchEngine engine, int pass, int passCount) {
+    this.pass = pass;
+    this.passCount = passCount;
     this.engine = engine;
   }
 
@@ -32,6 +37,19 @@ final class BatchQuery {
           .get(0)
           .runWithView(this, () -> runWithViews(sources.subList(1, sources.size()), action));
     }
+  }
+
+  /** Returns the key hashes of {@code range} that this pass of the batch reads. */
+  ExchangeRange selectPass(ExchangeRange range) {
+    int width = range.endPart() - range.firstPart();
+    int firstPart = range.firstPart() * passCount + pass * width;
+    return new ExchangeRange(
+        range.firstProducer(),
+        range.endProducer(),
+        firstPart,
+        firstPart + width,
+        range.partCount() * passCount,
+        range.sizeBytes() / passCount);
   }
 
   void addView(String name, String sql) {

@@ -2,48 +2,44 @@ package dev.stagewrite.query.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.EngineVersion;
+import dev.stagewrite.query.engine.MemoryPool;
 import dev.stagewrite.query.engine.ScratchSpace;
-import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.exchange.ExchangeLostException;
+import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
 import java.nio.file.Path;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs batches of one job. Thread-safe: each batch that computes takes a single-threaded engine
- * from a pool, so the caller bounds the number of engines by bounding the concurrent calls of
- * {@link Batch#computeResult}.
+ * Runs batches of one job. Thread-safe: the {@link MemoryPool} bounds the number that compute at
+ * once.
  */
 public final class BatchRunner implements AutoCloseable {
-  private static final long EXCHANGE_HEAP_BYTES =
-      Math.min(
-          384L << 20,
-          Runtime.getRuntime().maxMemory() / 5 * 2 / Runtime.getRuntime().availableProcessors());
 
   private final Job job;
   private final JobStages stages;
   private final QueryPlan plan;
-  private final EngineSettings settings;
-  private final Function<EngineSettings, Engine> engineFactory;
+  private final EnginePool engines;
+  private final MemoryPool memoryPool;
   private final SourceFetcher fetcher;
   private final ScratchSpace scratchSpace;
-  private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
+  private final ReductionTracker reductions = new ReductionTracker();
 
   /**
    * Counts the runner itself and each open batch. The last one to close frees the shared resources.
@@ -67,9 +63,25 @@ public final class BatchRunner implements AutoCloseable {
         job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes), Engine::new);
   }
 
-  /** Takes each new engine from the thread-safe {@code engineFactory}. */
+  /** Has a slot with {@code settings} for each processor. */
   public BatchRunner(
       Job job, EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
+    this(job, settings, engineFactory, new MemoryPool(Runtime.getRuntime().availableProcessors()));
+  }
+
+  /**
+   * Creates a runner.
+   *
+   * @param settings those of one slot's engine
+   * @param engineFactory is called concurrently, also with more threads or memory than in {@code
+   *     settings}
+   * @param memoryPool is shared by all runners of the process
+   */
+  public BatchRunner(
+      Job job,
+      EngineSettings settings,
+      Function<EngineSettings, Engine> engineFactory,
+      MemoryPool memoryPool) {
     this.job = job;
     this.stages = new JobStages(job);
     this.plan = stages.getPlan();
@@ -82,23 +94,54 @@ public final class BatchRunner implements AutoCloseable {
           EngineVersion.CURRENT,
           Job.RESTART_ADVICE);
     }
-    this.settings = settings;
-    this.engineFactory = engineFactory;
+    this.engines = new EnginePool(plan.session(), settings, engineFactory);
+    this.memoryPool = memoryPool;
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
     this.fetcher = new SourceFetcher(stages, settings.scratchRoot(), scratchSpace);
   }
 
   /**
-   * Runs all phases of a new attempt of a batch.
+   * Runs all phases of a new attempt of a batch. It first recomputes any lost exchange data that
+   * the batch reads, and restarts the stage of data that it cannot reproduce (rule 16).
    *
    * @param beforeStaging runs after the files are written and before the record is
    * @return the record that won; empty if the job has ended
    */
   public Optional<Fragment> runBatch(int batchIndex, Runnable beforeStaging) {
-    try (Batch batch = createBatch(batchIndex)) {
-      batch.fetchInput();
-      batch.computeResult();
-      return batch.stageResult(beforeStaging);
+    try {
+      return runWithRecovery(() -> createBatch(batchIndex), beforeStaging);
+    } catch (ExchangeLostException e) {
+      if (e.isRecoverable()) {
+        throw e;
+      }
+      int stageIndex = job.getPlan().getStageIndex(e.getBatchIndexes().get(0));
+      if (job.isStageCurrent(stageIndex, job.restartStage(stageIndex, batchIndex))) {
+        return Optional.of(job.findFragment(batchIndex, null).orElseThrow(() -> e));
+      }
+      throw new StagewriteException(
+          ErrorCode.FRAGMENTS_MISSING,
+          e.getMessage()
+              + ". Stage "
+              + stageIndex
+              + " was restarted; run the batches that 'job status' reports as missing",
+          e);
+    }
+  }
+
+  private Optional<Fragment> runWithRecovery(Supplier<Batch> batchFactory, Runnable beforeStaging) {
+    Set<Integer> recoveredIndexes = new HashSet<>();
+    while (true) {
+      try (Batch batch = batchFactory.get()) {
+        batch.fetchInput();
+        batch.computeResult();
+        return batch.stageResult(beforeStaging);
+      } catch (ExchangeLostException e) {
+        if (!e.isRecoverable() || !recoveredIndexes.addAll(e.getBatchIndexes())) {
+          throw e;
+        }
+        e.getBatchIndexes()
+            .forEach(index -> runWithRecovery(() -> createRecovery(index, null), () -> {}));
+      }
     }
   }
 
@@ -112,9 +155,32 @@ public final class BatchRunner implements AutoCloseable {
    * which then need not be read.
    */
   public Batch createBatch(int batchIndex, @Nullable JsonNode storedInput) {
-    Attempt attempt = job.startAttempt(batchIndex);
+    return startBatch(batchIndex, storedInput, null);
+  }
+
+  /**
+   * Starts an attempt that replaces the lost exchange data of a staged batch. Its stage phase
+   * throws an {@link ExchangeLostException} that is not recoverable if its rows differ from the
+   * recorded ones.
+   */
+  public Batch createRecovery(int batchIndex, @Nullable JsonNode storedInput) {
+    return startBatch(batchIndex, storedInput, job.findFragment(batchIndex, null).orElse(null));
+  }
+
+  private Batch startBatch(
+      int batchIndex, @Nullable JsonNode storedInput, @Nullable Fragment lostRecord) {
+    job.checkBatchIndex(batchIndex);
     int stageIndex = job.getPlan().getStageIndex(batchIndex);
-    BatchDescription description = stages.readBatch(batchIndex, storedInput);
+    Batch batch =
+        new Batch(
+            this,
+            new BatchTask(
+                stageIndex,
+                batchIndex,
+                stages.readDecision(stageIndex),
+                stages.readBatch(batchIndex, storedInput),
+                stages.readBatchCount(stageIndex) == 1,
+                lostRecord));
     if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
@@ -122,46 +188,42 @@ public final class BatchRunner implements AutoCloseable {
           batchIndex,
           job.getId());
     }
-    return new Batch(
-        this,
-        attempt,
-        stages.readDecision(stageIndex).plan(),
-        description,
-        stages.readBatchCount(stageIndex) == 1);
+    return batch;
   }
 
-  Parallelism getParallelism() {
-    return job.getTable().getEnvironment().parallelism();
+  Job getJob() {
+    return job;
   }
 
   SourceFetcher getFetcher() {
     return fetcher;
   }
 
-  BatchSink createSink(Attempt attempt, StagePlan stage, Runnable checkCancellation) {
+  BatchComputation createComputation(BatchTask task, Runnable checkCancellation) {
+    return new BatchComputation(
+        task, engines, memoryPool, () -> createSink(task, checkCancellation), checkCancellation);
+  }
+
+  private BatchSink createSink(BatchTask task, Runnable checkCancellation) {
+    StagePlan stage = task.getStage();
     return stage.sink() instanceof TableSink
-        ? new TableOutput(job, attempt, stage.sql(), plan.targetFileSizeBytes(), checkCancellation)
-        : new ExchangeUpload(attempt, stage, scratchSpace, EXCHANGE_HEAP_BYTES);
-  }
-
-  /** Returns an engine, which the caller releases or closes. */
-  BatchEngine acquireEngine() {
-    BatchEngine idleEngine = idleEngines.poll();
-    if (idleEngine != null) {
-      return idleEngine;
-    }
-    return new BatchEngine(
-        plan.session().openEngine(settings, engineFactory), settings.threadCount());
-  }
-
-  void releaseEngine(BatchEngine engine) {
-    idleEngines.push(engine);
+        ? new TableOutput(
+            job,
+            job.startAttempt(task.batchIndex()),
+            stage.sql(),
+            plan.targetFileSizeBytes(),
+            checkCancellation)
+        : new ExchangeUpload(
+            job,
+            task,
+            new ExchangeWriter(stage, scratchSpace, memoryPool.getEncoderHeapBytes()),
+            reductions);
   }
 
   void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
       try (scratchSpace) {
-        idleEngines.forEach(BatchEngine::close);
+        engines.close();
         fetcher.close();
       }
     }

@@ -1,18 +1,28 @@
 package dev.stagewrite.query.execution;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.exchange.block.KeyFilter;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the result of one attempt. */
+/** Receives the result of one execution of a batch, under an attempt of its own. */
 interface BatchSink extends AutoCloseable {
-  /** Runs the stage's SQL, and encodes its rows. */
-  void computeOutput(BatchQuery query);
+  /** Runs the stage's SQL for one pass, and encodes its rows. */
+  void addRows(BatchQuery query, @Nullable KeyFilter keyFilter);
 
-  /** Returns the size of the encoded rows. Any thread may call it. */
+  /**
+   * Ends the result, for which the batch had {@code inputRowCount} rows of its own; 0 if unknown.
+   */
+  default void finishOutput(long inputRowCount) {}
+
+  /** Returns the size of the rows encoded so far. Any thread may call it. */
   long getSizeBytes();
 
-  /** Uploads the remaining files, and returns the {@code producer} of the batch's record. */
-  @Nullable JsonNode uploadFiles();
+  /** Uploads the remaining files. */
+  void uploadFiles();
+
+  /** Returns the record that won, or empty if the job has ended. */
+  Optional<Fragment> stageFragment();
 
   @Override
   void close();

@@ -1,40 +1,49 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.exchange.FetchedExchange;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.QueryPlan;
-import org.jspecify.annotations.Nullable;
+import dev.stagewrite.query.plan.ReadMode;
 
 /**
- * One batch's rows of an exchange.
- *
- * @param condition selects the batch's rows, if the segments also hold those of other batches
+ * One batch's rows of an exchange. The segments of a PARTITIONED source may hold more than {@code
+ * range}.
  */
 record ExchangeScan(
     QueryPlan plan,
     ExchangeSource source,
     ExchangeSink sink,
     FetchedExchange rows,
-    @Nullable String condition)
+    ExchangeRange range)
     implements BatchSource {
 
   @Override
   public void runWithView(BatchQuery query, Runnable statements) {
     BlockScanFunction function = query.reserveExchangeFunction();
     RowType rowType = query.getEngine().getRowType(sink);
+    ExchangeRange passRange = query.selectPass(range);
+    boolean hasOtherRows =
+        source.mode() == ReadMode.PARTITIONED
+            && !(passRange.equals(range) && range.isAlignedWith(sink.partitionCount()));
     query.addView(
         source.viewName(),
         formatView(
             plan,
             source,
             sink,
-            function.formatSelect() + (condition == null ? "" : " WHERE " + condition)));
+            function.formatSelect()
+                + (hasOtherRows
+                    ? " WHERE " + ExchangeWriter.formatRangeCondition(sink, passRange)
+                    : "")));
     query.addSignature(rowType);
-    function.runWithFile(rowType, rows.getBlocks(), query.getEngine().getThreadCount(), statements);
+    function.runWithFile(
+        rowType, rows.getBlocks(), query.getEngine().getSettings().threadCount(), statements);
   }
 
   /** Returns a query of the columns of {@code source}, given one of those of {@code sink}. */
@@ -47,6 +56,11 @@ record ExchangeScan(
             plan.getInput(inputName),
             sink.columns().stream().map(ExchangeColumn::name).toList(),
             rowsSql);
+  }
+
+  @Override
+  public long countRows() {
+    return rows.getBlocks().rowCount();
   }
 
   @Override

@@ -2,71 +2,103 @@ package dev.stagewrite.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
-import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.exchange.ExchangeFile;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.exchange.ExchangeWriter;
+import dev.stagewrite.query.exchange.LocationHint;
 import dev.stagewrite.query.exchange.ParquetExchange;
+import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.StagePlan;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an attempt's rows as one exchange object. */
 final class ExchangeUpload implements BatchSink {
+  private final Job job;
+  private final BatchTask task;
   private final Attempt attempt;
-  private final StagePlan stage;
-  private final ScratchSpace scratchSpace;
-  private final long heapLimitBytes;
-  private volatile @Nullable ExchangeFile file;
+  private final ExchangeSink sink;
+  private final ExchangeWriter writer;
+  private final ReductionTracker reductions;
+  private final boolean isUnreduced;
+  private @Nullable ExchangeFile file;
+  private @Nullable Location location;
 
-  ExchangeUpload(Attempt attempt, StagePlan stage, ScratchSpace scratchSpace, long heapLimitBytes) {
-    this.attempt = attempt;
-    this.stage = stage;
-    this.scratchSpace = scratchSpace;
-    this.heapLimitBytes = heapLimitBytes;
+  ExchangeUpload(Job job, BatchTask task, ExchangeWriter writer, ReductionTracker reductions) {
+    this.job = job;
+    this.task = task;
+    this.attempt = job.startAttempt(task.batchIndex());
+    this.sink = (ExchangeSink) task.getStage().sink();
+    this.writer = writer;
+    this.reductions = reductions;
+    Fragment lostRecord = task.lostRecord();
+    this.isUnreduced =
+        lostRecord != null
+            ? ExchangeOutput.of(lostRecord).isUnreduced()
+            : reductions.shouldSkipReduction(task.stageIndex());
   }
 
   @Override
-  public void computeOutput(BatchQuery query) {
-    ExchangeSink sink = (ExchangeSink) stage.sink();
+  public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
+    StagePlan stage = task.getStage();
+    String sql = isUnreduced ? requireNonNull(stage.hints().unreducedSql()) : stage.sql();
     if (sink.isParquet()) {
-      query.prepareQuery(stage.sql());
-      file = ParquetExchange.writeRows(query.getEngine().getEngine(), sink, stage.sql());
+      query.prepareQuery(sql);
+      file = ParquetExchange.writeRows(query.getEngine().getEngine(), sink, sql);
     } else {
       RowType rowType = query.getEngine().getRowType(sink);
-      file =
-          ExchangeWriter.writeRows(
-              query.prepareQuery(ExchangeWriter.formatQuery(sink, stage.sql())),
-              rowType,
-              stage,
-              scratchSpace,
-              heapLimitBytes);
+      writer.writeRows(
+          query.prepareQuery(ExchangeWriter.formatQuery(sink, sql)), rowType, keyFilter);
+    }
+  }
+
+  @Override
+  public void finishOutput(long inputRowCount) {
+    if (file == null) {
+      file = writer.finishFile(isUnreduced);
+    }
+    if (task.getStage().hints().unreducedSql() != null && !isUnreduced) {
+      reductions.addMeasurement(task.stageIndex(), inputRowCount, file.rowCount());
     }
   }
 
   @Override
   public long getSizeBytes() {
-    ExchangeFile current = file;
-    return current == null ? 0 : current.payload().getSizeBytes();
+    return writer.getSizeBytes();
   }
 
   @Override
-  public JsonNode uploadFiles() {
+  public void uploadFiles() {
     ExchangeFile current = requireNonNull(file);
     if (current.rowCount() > 0) {
-      attempt.writeFile(current.payload(), FileMetrics.ofRowCount(current.rowCount()));
+      location =
+          attempt
+              .writeFile(current.payload(), FileMetrics.ofRowCount(current.rowCount()))
+              .location();
     }
-    return current.description();
+  }
+
+  @Override
+  public Optional<Fragment> stageFragment() {
+    Object description = requireNonNull(file).description();
+    Fragment lostRecord = task.lostRecord();
+    if (lostRecord == null) {
+      return attempt.stageFragment(Json.MAPPER.valueToTree(description));
+    }
+    LocationHint.writeHint(job, lostRecord, location, (ExchangeOutput) description);
+    return Optional.of(lostRecord);
   }
 
   @Override
   public void close() {
-    ExchangeFile current = file;
-    if (current != null) {
-      current.cleanup().run();
-    }
+    writer.close();
   }
 }

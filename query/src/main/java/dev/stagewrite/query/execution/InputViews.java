@@ -42,4 +42,12 @@ final class InputViews {
     }
     return "SELECT " + columns + " FROM (" + rowsSql + ")";
   }
+
+  /** Returns the number of rows of {@code input} if it is one local file, and otherwise 0. */
+  static long countRows(FetchedInput input) {
+    return input.findOnlyFile().stream()
+        .flatMap(file -> file.rowGroups().stream())
+        .mapToLong(rowGroup -> rowGroup.metadata().getNum_rows())
+        .sum();
+  }
 }

@@ -44,6 +44,11 @@ final class ParquetExchangeScan implements BatchSource {
   }
 
   @Override
+  public long countRows() {
+    return 0;
+  }
+
+  @Override
   public void close() {
     paths.forEach(ScratchDirectory::deleteRecursively);
   }

@@ -4,7 +4,6 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.exchange.ExchangeFetcher;
 import dev.stagewrite.query.exchange.ExchangeIndex;
-import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.exchange.FetchedExchange;
 import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.input.InputFetcher;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +38,12 @@ final class SourceFetcher implements AutoCloseable {
   private final ParquetExchange parquetExchange;
   private final Map<StageSource, SharedSource> sharedSources = new ConcurrentHashMap<>();
 
-  private final class SharedSource {
+  private static final class SharedSource {
     private @Nullable BatchSource fetched;
 
-    synchronized BatchSource fetchOnce(StageSource source, Runnable checkCancellation) {
+    synchronized BatchSource fetchOnce(Supplier<BatchSource> fetcher) {
       if (fetched == null) {
-        fetched = fetchSource(source, BatchDescription.EMPTY, checkCancellation);
+        fetched = fetcher.get();
       }
       return fetched;
     }
@@ -70,7 +70,22 @@ final class SourceFetcher implements AutoCloseable {
   BatchSource fetchShared(StageSource source, Runnable checkCancellation) {
     return sharedSources
         .computeIfAbsent(source, unused -> new SharedSource())
-        .fetchOnce(source, checkCancellation);
+        .fetchOnce(() -> fetchSource(source, BatchDescription.EMPTY, checkCancellation));
+  }
+
+  /**
+   * Returns the source of a filter by the keys of {@code buildStage}, which the caller must not
+   * close.
+   */
+  BatchSource fetchKeyFilter(int buildStage, Runnable checkCancellation) {
+    ExchangeSource source = new ExchangeSource("stagewrite_build_keys", buildStage, ReadMode.WHOLE);
+    return sharedSources
+        .computeIfAbsent(source, unused -> new SharedSource())
+        .fetchOnce(
+            () ->
+                new KeyFilterSource(
+                    (ExchangeScan)
+                        fetchExchange(source, BatchDescription.EMPTY, checkCancellation)));
   }
 
   /** Returns the rows of {@code source} that {@code batch} reads. The caller closes them. */
@@ -97,7 +112,7 @@ final class SourceFetcher implements AutoCloseable {
             ? ExchangeRange.ofAll(stages.readBatchCount(source.producerStage()))
             : batch.ranges().get(source.viewName());
     if (range == null) {
-      return new ExchangeScan(plan, source, sink, FetchedExchange.EMPTY, null);
+      return new ExchangeScan(plan, source, sink, FetchedExchange.EMPTY, ExchangeRange.ofAll(0));
     }
     if (sink.isParquet()) {
       return new ParquetExchangeScan(
@@ -110,14 +125,9 @@ final class SourceFetcher implements AutoCloseable {
                   sink,
                   parquetExchange.fetchPartition(sink, range.firstPart(), files)));
     }
-    boolean hasOtherRows =
-        source.mode() == ReadMode.PARTITIONED && !range.isAlignedWith(sink.partitionCount());
+
     return new ExchangeScan(
-        plan,
-        source,
-        sink,
-        exchangeFetcher.fetchRange(source, range, checkCancellation),
-        hasOtherRows ? ExchangeWriter.formatRangeCondition(sink, range) : null);
+        plan, source, sink, exchangeFetcher.fetchRange(source, range, checkCancellation), range);
   }
 
   @Override

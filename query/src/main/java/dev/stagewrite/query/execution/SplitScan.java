@@ -136,6 +136,11 @@ final class SplitScan implements BatchSource {
   }
 
   @Override
+  public long countRows() {
+    return InputViews.countRows(files);
+  }
+
+  @Override
   public void close() {
     files.close();
   }

@@ -1,13 +1,15 @@
 package dev.stagewrite.query.execution;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.output.EncodedFile;
 import dev.stagewrite.query.output.FileOptions;
 import dev.stagewrite.query.output.ResultWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ final class TableOutput implements BatchSink {
   }
 
   @Override
-  public void computeOutput(BatchQuery query) {
+  public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     ResultWriter.encodeResult(
         query.prepareQuery(sql), FileOptions.of(job, targetFileSizeBytes), this::addFile);
   }
@@ -58,7 +60,7 @@ final class TableOutput implements BatchSink {
   }
 
   @Override
-  public @Nullable JsonNode uploadFiles() {
+  public void uploadFiles() {
     job.getTable()
         .getEnvironment()
         .parallelism()
@@ -69,7 +71,11 @@ final class TableOutput implements BatchSink {
               file.upload(attempt);
             });
     close();
-    return null;
+  }
+
+  @Override
+  public Optional<Fragment> stageFragment() {
+    return attempt.stageFragment();
   }
 
   @Override

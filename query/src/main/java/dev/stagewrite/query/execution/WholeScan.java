@@ -87,6 +87,11 @@ final class WholeScan implements BatchSource {
   }
 
   @Override
+  public long countRows() {
+    return InputViews.countRows(files);
+  }
+
+  @Override
   public void close() {
     files.close();
   }

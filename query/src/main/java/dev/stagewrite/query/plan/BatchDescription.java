@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 
 /**
  * The rows that one batch reads of the sources that are not WHOLE, by view name. A view without an
@@ -36,5 +37,28 @@ public record BatchDescription(
   public long sumSizeBytes() {
     return splits.values().stream().mapToLong(BatchInput::sumSizeBytes).sum()
         + ranges.values().stream().mapToLong(ExchangeRange::sizeBytes).sum();
+  }
+
+  /** Names the input of this batch of {@code stage}, for messages. */
+  public String describeInput(StagePlan stage) {
+    StringJoiner names = new StringJoiner(", ").setEmptyValue("the only batch of its query stage");
+    splits.values().forEach(split -> names.add(split.describeInput()));
+    for (ExchangeSource source : stage.listExchanges()) {
+      ExchangeRange range = ranges.get(source.viewName());
+      if (range != null) {
+        names.add(
+            source.mode() == ReadMode.PARTITIONED
+                ? "exchange partitions %s-%s of %s from query stage %s"
+                    .formatted(
+                        range.firstPart(),
+                        range.endPart() - 1,
+                        range.partCount(),
+                        source.producerStage())
+                : "rows of %s batches of query stage %s"
+                    .formatted(
+                        range.endProducer() - range.firstProducer(), source.producerStage()));
+      }
+    }
+    return names.toString();
   }
 }

@@ -38,7 +38,7 @@ public final class JobStages {
   /** Returns how a stage runs, or throws FRAGMENTS_MISSING while it has no record. */
   public StageDecision readDecision(int stageIndex) {
     if (job.getPlan().stages().get(stageIndex).batchCount() != null) {
-      return new StageDecision(plan.stages().get(stageIndex), stageIndex, List.of());
+      return new StageDecision(plan.stages().get(stageIndex), stageIndex, List.of(), null);
     }
     StageRecord record =
         job.findStageRecord(stageIndex).orElseThrow(() -> createUndecidedException(stageIndex));

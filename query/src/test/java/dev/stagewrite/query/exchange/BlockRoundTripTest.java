@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the rows of a query with those that an exchange object of it gives back. */
 class BlockRoundTripTest {
   @TempDir private Path directory;
+  private final List<ExchangeWriter> writers = new ArrayList<>();
   private Engine engine;
   private ScratchSpace scratchSpace;
 
@@ -42,6 +44,7 @@ class BlockRoundTripTest {
 
   @AfterEach
   void stopEngine() {
+    writers.forEach(ExchangeWriter::close);
     engine.close();
     scratchSpace.close();
   }
@@ -100,6 +103,24 @@ class BlockRoundTripTest {
         2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM r WHERE i % 500 = 0",
+        "FROM r WHERE i % 500 = 0 OR i // 2048 % 3 = 1",
+        "SELECT i, lag(v, 3) OVER () || lead(v, 3) OVER () || first(v) OVER () AS v FROM r",
+        "SELECT i, v FROM r JOIN range(0, 20000, 300) ON i = range ORDER BY i",
+        "SELECT i % 3 AS i, first(v) || min(v) || median(v) AS v FROM r GROUP BY 1 ORDER BY 1",
+        "FROM r ORDER BY v LIMIT 20"
+      })
+  void operatorsCopyTheStringsThatTheyKeepBeyondAChunk(String query) throws IOException {
+    assertRoundTrip(
+        new BlockScanFunction(engine, 0),
+        "SELECT i, md5(i::VARCHAR) AS v FROM range(20000) t(i)",
+        1,
+        query);
+  }
+
   @Test
   void digestDependsOnOrderOnlyIfConsumersMay() {
     String ascending = "SELECT i, [i::VARCHAR, NULL] AS v FROM range(5000) t(i)";
@@ -116,15 +137,19 @@ class BlockRoundTripTest {
   private String computeDigest(String sql, Reproducibility reproducibility) {
     ExchangeSink sink = createSink(sql, 4);
     try (RowType rowType = new RowType(engine, sink.columns())) {
-      return writeRows(sql, sink, rowType, reproducibility)
-          .description()
-          .required("digest")
-          .asText();
+      return ((ExchangeOutput) writeRows(sql, sink, rowType, reproducibility).description())
+          .digest();
     }
   }
 
   private void assertRoundTrip(BlockScanFunction function, String sql, int partitionCount)
       throws IOException {
+    assertRoundTrip(
+        function, sql, partitionCount, partitionCount > 1 ? "FROM r ORDER BY i" : "FROM r");
+  }
+
+  private void assertRoundTrip(
+      BlockScanFunction function, String sql, int partitionCount, String query) throws IOException {
     ExchangeSink sink = createSink(sql, partitionCount);
     try (RowType rowType = new RowType(engine, sink.columns())) {
       ExchangeFile file = writeRows(sql, sink, rowType, Reproducibility.NONE);
@@ -133,25 +158,22 @@ class BlockRoundTripTest {
           FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
         channel.write(file.payload().getBuffers().toArray(ByteBuffer[]::new));
       }
-      List<String> expected = listRows(sql, partitionCount);
+      List<String> expected = listRows(sql, query);
       function.runWithFile(
           rowType,
           new BlockFile(path, file.payload().getSizeBytes(), file.rowCount()),
           1,
-          () ->
-              assertThat(listRows(function.formatSelect(), partitionCount))
-                  .as(sql)
-                  .isEqualTo(expected));
-      file.cleanup().run();
+          () -> assertThat(listRows(function.formatSelect(), query)).as(sql).isEqualTo(expected));
     }
   }
 
-  private List<String> listRows(String sql, int partitionCount) {
+  private List<String> listRows(String sql, String query) {
     return engine.query(
-        "SELECT concat_ws('|', i, md5(typeof(v)), v::VARCHAR) FROM ("
+        "WITH r AS ("
             + sql
-            + ")"
-            + (partitionCount > 1 ? " ORDER BY i" : ""),
+            + ") SELECT concat_ws('|', i, md5(typeof(v)), v::VARCHAR) FROM ("
+            + query
+            + ")",
         row -> row.getString(1));
   }
 
@@ -167,12 +189,14 @@ class BlockRoundTripTest {
   private ExchangeFile writeRows(
       String sql, ExchangeSink sink, RowType rowType, Reproducibility reproducibility) {
     try (ResultStream query = new ResultStream(engine, ExchangeWriter.formatQuery(sink, sql))) {
-      return ExchangeWriter.writeRows(
-          query,
-          rowType,
-          new StagePlan(sql, "", List.of(), sink, 0, 0, reproducibility, true, StageHints.NONE),
-          scratchSpace,
-          300_000);
+      ExchangeWriter writer =
+          new ExchangeWriter(
+              new StagePlan(sql, "", List.of(), sink, 0, 0, reproducibility, true, StageHints.NONE),
+              scratchSpace,
+              300_000);
+      writers.add(writer);
+      writer.writeRows(query, rowType, null);
+      return writer.finishFile(false);
     }
   }
 }

@@ -31,7 +31,7 @@ public final class BlockScanFunction {
   public BlockScanFunction(Engine engine, int index) {
     name = "stagewrite_exchange_" + index;
     try {
-      new Callbacks().registerFunction(engine.getConnection(), name, BlockReader.class);
+      new Callbacks().registerFunction(engine.getConnection(), name, BlockDecoder.class);
     } catch (SQLException e) {
       throw Engine.toException(e);
     }
@@ -72,7 +72,7 @@ public final class BlockScanFunction {
     }
   }
 
-  private final class Callbacks implements StagewriteTableFunction<RowType, BlockReader> {
+  private final class Callbacks implements StagewriteTableFunction<RowType, BlockDecoder> {
     @Override
     public RowType bind(DuckDBTableFunctionBindInfo info) {
       Binding current = requireNonNull(binding);
@@ -82,7 +82,7 @@ public final class BlockScanFunction {
     }
 
     @Override
-    public BlockReader init(DuckDBTableFunctionInitInfo info) {
+    public BlockDecoder init(DuckDBTableFunctionInitInfo info) {
       return recordFailure(
           () -> {
             Binding current = requireNonNull(binding);
@@ -92,13 +92,18 @@ public final class BlockScanFunction {
             info.setMaxThreads(current.threadCount());
             BlockReader reader = new BlockReader(current.rowType(), current.file());
             readers.add(reader);
-            return reader;
+            return reader.getDecoder(reader);
           });
     }
 
     @Override
-    public int fillChunk(BlockReader reader, ByteBuffer chunk) {
-      return recordFailure(() -> reader.fillChunk(chunk));
+    public BlockDecoder selectThreadState(BlockDecoder decoder, Object threadKey) {
+      return decoder.getReader().getDecoder(threadKey);
+    }
+
+    @Override
+    public int fillChunk(BlockDecoder decoder, ByteBuffer chunk) {
+      return recordFailure(() -> decoder.fillChunk(chunk));
     }
   }
 }

@@ -25,7 +25,7 @@ public final class BlockWriter implements AutoCloseable {
   /** A mean at which a partition rarely needs a second block in a run. */
   private static final int PARTITION_ROW_COUNT = 1800;
 
-  /** A chunk of long values is appended in parts of about this size. */
+  /** Long values are appended and encoded in parts of about this size. */
   private static final long SLICE_BYTES = 4 << 20;
 
   private final RowType rowType;
@@ -36,7 +36,8 @@ public final class BlockWriter implements AutoCloseable {
   private final Consumer<Run> consumer;
   private final CodecContext context = new CodecContext();
   private final BlockOutput output = new BlockOutput();
-  private int[] sliceRows = new int[0];
+  private final int[] selectedRows = new int[MAXIMUM_BLOCK_ROW_COUNT];
+  private final long[] keyHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private int[] partitions = new int[0];
   private int[] sortedRows = new int[0];
   private long[] rowHashes = new long[0];
@@ -55,8 +56,9 @@ public final class BlockWriter implements AutoCloseable {
   public record Run(byte[] bytes, int[] offsets, int[] rowCounts) {}
 
   /**
-   * Creates a writer. If {@code partitionCount} is above 1, each chunk has one more column than
-   * {@code rowType}: a UBIGINT, whose range is divided evenly among the partitions.
+   * Creates a writer. If {@code partitionCount} is above 1 or rows are filtered, each chunk has one
+   * more column than {@code rowType}: a UBIGINT, whose range is divided evenly among the
+   * partitions.
    */
   public BlockWriter(
       RowType rowType,
@@ -72,9 +74,9 @@ public final class BlockWriter implements AutoCloseable {
     this.consumer = consumer;
   }
 
-  /** Runs {@code query}, and passes all its rows to the consumer. */
-  public void writeRows(ResultStream query) {
-    query.readChunks(this::appendChunk);
+  /** Runs {@code query}, and passes the rows whose hash is in {@code keyFilter} to the consumer. */
+  public void writeRows(ResultStream query, @Nullable KeyFilter keyFilter) {
+    query.readChunks((vectors, size) -> appendChunk(vectors, size, keyFilter));
     flushRun();
   }
 
@@ -88,8 +90,23 @@ public final class BlockWriter implements AutoCloseable {
     return digest;
   }
 
-  private void appendChunk(IntFunction<ByteBuffer> vectors, int size) {
+  private void appendChunk(
+      IntFunction<ByteBuffer> vectors, int size, @Nullable KeyFilter keyFilter) {
     if (size == 0) {
+      return;
+    }
+    if (partitionCount > 1 || keyFilter != null) {
+      NativeFunction.VECTOR_GET_DATA
+          .callForBuffer(vectors.apply(columns.size()), 8L * size)
+          .asLongBuffer()
+          .get(keyHashes, 0, size);
+    }
+    int selectedCount = 0;
+    for (int row = 0; row < size; row++) {
+      selectedRows[selectedCount] = row;
+      selectedCount += keyFilter == null ? 1 : keyFilter.countMatches(keyHashes[row]);
+    }
+    if (selectedCount == 0) {
       return;
     }
     if (rowCount + bufferedCount == 0) {
@@ -99,32 +116,25 @@ public final class BlockWriter implements AutoCloseable {
     for (int index = 0; index < columns.size(); index++) {
       sizeBytes += columns.get(index).bindVector(vectors.apply(index), size);
     }
-    decodedBytes += sizeBytes;
-    ByteBuffer keyHashes =
-        partitionCount == 1
-            ? null
-            : NativeFunction.VECTOR_GET_DATA.callForBuffer(
-                vectors.apply(columns.size()), 8L * size);
+    decodedBytes += sizeBytes * selectedCount / size;
     int sliceSize = (int) Math.max(1, size / (sizeBytes / SLICE_BYTES + 1));
-    for (int start = 0; start < size; start += sliceSize) {
-      appendSlice(start, Math.min(sliceSize, size - start), keyHashes);
+    for (int start = 0; start < selectedCount; start += sliceSize) {
+      int count = Math.min(sliceSize, selectedCount - start);
+      System.arraycopy(selectedRows, start, selectedRows, 0, count);
+      appendSelectedRows(count);
     }
   }
 
-  private void appendSlice(int start, int count, @Nullable ByteBuffer keyHashes) {
-    sliceRows = ColumnBuffer.ensureCapacity(sliceRows, count);
+  private void appendSelectedRows(int count) {
     partitions = ColumnBuffer.ensureCapacity(partitions, bufferedCount + count);
     for (int index = 0; index < count; index++) {
-      sliceRows[index] = start + index;
-    }
-    for (int index = 0; keyHashes != null && index < count; index++) {
       partitions[bufferedCount + index] =
-          (int) (((keyHashes.getLong(8 * (start + index)) >>> 32) * partitionCount) >>> 32);
+          (int) (((keyHashes[selectedRows[index]] >>> 32) * partitionCount) >>> 32);
     }
     bufferedCount += count;
     long bufferedBytes = 16L * bufferedCount;
     for (ColumnBuffer column : columns) {
-      column.appendRows(sliceRows, count, false);
+      column.appendRows(selectedRows, count, false);
       bufferedBytes += column.getSizeBytes();
     }
     if (bufferedBytes >= bufferLimitBytes
@@ -141,11 +151,14 @@ public final class BlockWriter implements AutoCloseable {
     int[] rowCounts = sortRows();
     int[] offsets = new int[partitionCount + 1];
     output.setSize(0);
+    long sizeBytes = columns.stream().mapToLong(ColumnBuffer::getSizeBytes).sum();
+    int blockSize =
+        (int) Math.min(MAXIMUM_BLOCK_ROW_COUNT, 1 + SLICE_BYTES * bufferedCount / (sizeBytes + 1));
     int start = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
       int end = start + rowCounts[partition];
-      for (int first = start; first < end; first += MAXIMUM_BLOCK_ROW_COUNT) {
-        encodeBlock(first, Math.min(MAXIMUM_BLOCK_ROW_COUNT, end - first));
+      for (int first = start; first < end; first += blockSize) {
+        encodeBlock(first, Math.min(blockSize, end - first));
       }
       offsets[partition + 1] = output.getSize();
       start = end;

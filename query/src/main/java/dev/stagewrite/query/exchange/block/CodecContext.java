@@ -3,6 +3,9 @@ package dev.stagewrite.query.exchange.block;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import dev.stagewrite.query.engine.NativeMemory;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The temporary arrays and compression contexts that the columns of one thread share. */
@@ -11,6 +14,8 @@ final class CodecContext implements AutoCloseable {
   private static final int MINIMUM_COMPRESSED_BYTES = 512;
 
   private final BlockOutput text = new BlockOutput();
+  private final List<NativeMemory> stringHeaps = new ArrayList<>();
+  private int usedHeapCount;
   private long[] numbers = new long[0];
   private @Nullable ZstdCompressCtx compressor;
   private @Nullable ZstdDecompressCtx decompressor;
@@ -25,6 +30,18 @@ final class CodecContext implements AutoCloseable {
   BlockOutput reserveText() {
     text.setSize(0);
     return text;
+  }
+
+  /** Returns native memory that is valid until {@link #releaseMemory}. */
+  NativeMemory reserveMemory() {
+    if (usedHeapCount == stringHeaps.size()) {
+      stringHeaps.add(new NativeMemory());
+    }
+    return stringHeaps.get(usedHeapCount++);
+  }
+
+  void releaseMemory() {
+    usedHeapCount = 0;
   }
 
   /** Appends the compressed size, which is 0 for uncompressed bytes, and then the bytes. */
@@ -66,6 +83,7 @@ final class CodecContext implements AutoCloseable {
 
   @Override
   public void close() {
+    stringHeaps.forEach(NativeMemory::close);
     if (compressor != null) {
       compressor.close();
     }

@@ -97,7 +97,7 @@ final class StringColumnBuffer extends ColumnBuffer {
   @Override
   void fillValues(ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
     ByteBuffer data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, 16L * size);
-    dictionary.transferHeap(vector, data);
+    dictionary.exportHeap(context);
     long[] source = dictionary.getWords();
     long[] target = context.reserveNumbers(2 * size);
     if (positions != null) {

@@ -2,8 +2,7 @@ package dev.stagewrite.query.exchange.block;
 
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 
-import dev.stagewrite.query.engine.NativeFunction;
-import java.nio.ByteBuffer;
+import dev.stagewrite.query.engine.NativeMemory;
 import java.util.Arrays;
 
 /**
@@ -73,7 +72,7 @@ final class StringDictionary {
   private long copyToHeap(long address, int length) {
     byte[] bytes = heap.reserveBytes(length);
     int lastOffset = heap.getSize() + length - Long.BYTES;
-    NativeFunction.copyMemory(address, bytes, heap.getSize(), length);
+    NativeMemory.copyToArray(address, bytes, heap.getSize(), length);
     long hash = 0;
     for (int offset = heap.getSize(); offset < lastOffset; offset += Long.BYTES) {
       hash +=
@@ -153,26 +152,11 @@ final class StringDictionary {
     return ~((-1L << (4 * byteCount)) << (4 * byteCount));
   }
 
-  /**
-   * Gives the heap to {@code vector}, whose values are {@code data}, and turns offsets into
-   * pointers.
-   */
-  void transferHeap(ByteBuffer vector, ByteBuffer data) {
-    long address = 0;
+  /** Copies the heap to native memory, and turns offsets into pointers. */
+  void exportHeap(CodecContext context) {
+    long address = context.reserveMemory().storeBytes(heap.getBytes(), heap.getSize());
     for (int entry = 0; entry < count; entry++) {
-      if ((int) words[2 * entry] > MAXIMUM_INLINE_BYTES) {
-        if (address == 0) {
-          // The C API allocates only for a row, so all bytes are first assigned to row 0.
-          data.putInt(0, 0);
-          NativeFunction.VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, 0L, heap.toByteArray());
-          if (data.getInt(0) != heap.getSize()) {
-            throw new IllegalStateException(
-                "DuckDB refused " + heap.getSize() + " bytes of strings");
-          }
-          address = data.getLong(Long.BYTES);
-        }
-        words[2 * entry + 1] += address;
-      }
+      words[2 * entry + 1] += (int) words[2 * entry] > MAXIMUM_INLINE_BYTES ? address : 0;
     }
   }
 

@@ -1,0 +1,75 @@
+package dev.stagewrite.query.exchange;
+
+import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names an object that replaces the lost one of a batch's record (rule 16). A later recovery
+ * overwrites the hint. It is trusted only if its rows are those of the record.
+ */
+public record LocationHint(Location location, ExchangeOutput output) {
+  private static final RecordFormat<LocationHint> FORMAT =
+      RecordFormat.of("location hint", LocationHint.class, 2);
+
+  /** Stores the hint for {@code record}, or throws if the attempt wrote other rows, or none. */
+  public static void writeHint(
+      Job job, Fragment record, @Nullable Location location, ExchangeOutput output) {
+    if (!output.hasSameRows(ExchangeOutput.of(record))) {
+      throw new ExchangeLostException(
+          "The exchange data of batch "
+              + record.batchIndex()
+              + " is lost, and running it again gave other rows",
+          List.of(record.batchIndex()),
+          false);
+    }
+    if (location != null) {
+      job.getTable()
+          .getStore()
+          .putObject(
+              getKey(job, record.batchIndex()),
+              Payload.of(FORMAT.encodeRecord(new LocationHint(location, output))),
+              WriteCondition.NONE);
+    }
+  }
+
+  /** Returns the same segments in the replacement of a lost object, if there is one. */
+  static Optional<ObjectRange> findReplacement(Job job, ObjectRange lost) {
+    Optional<LocationHint> hint;
+    try {
+      hint = FORMAT.findRecord(job.getTable().getStore(), getKey(job, lost.batchIndex()));
+    } catch (StagewriteException e) {
+      if (!ExchangeLostException.indicatesLoss(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+    List<Segment> segments = lost.segments();
+    IndexRange indexes =
+        new IndexRange(segments.get(0).index(), segments.get(segments.size() - 1).index() + 1);
+    return hint.filter(
+            found ->
+                job.findFragment(lost.batchIndex(), null)
+                    .map(ExchangeOutput::of)
+                    .filter(found.output::hasSameRows)
+                    .isPresent())
+        .map(
+            found ->
+                new ObjectRange(
+                    lost.batchIndex(),
+                    found.location,
+                    indexes.selectSegments(found.output.decodeSegments())));
+  }
+
+  private static Location getKey(Job job, int batchIndex) {
+    return job.getStageLayout(job.getPlan().getStageIndex(batchIndex))
+        .getExchangeIndex("hint-" + batchIndex);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.stagewrite.query.exchange.block;
+
+import dev.stagewrite.query.engine.NativeFunction;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Fills the chunks of one thread of a scan. */
+final class BlockDecoder implements AutoCloseable {
+  /** A chunk takes no further block once its values have this size. */
+  private static final int MAXIMUM_CHUNK_BYTES = 4 << 20;
+
+  private final BlockReader reader;
+  private final List<ColumnBuffer> columns;
+  private final CodecContext context = new CodecContext();
+  private final BlockOutput block = new BlockOutput();
+
+  BlockDecoder(BlockReader reader, List<ColumnBuffer> columns) {
+    this.reader = reader;
+    this.columns = columns;
+  }
+
+  BlockReader getReader() {
+    return reader;
+  }
+
+  /** Fills {@code chunk} with the next blocks, and returns its row count, which is 0 at the end. */
+  int fillChunk(ByteBuffer chunk) throws IOException {
+    int rowCount = 0;
+    long sizeBytes = 0;
+    while (sizeBytes < MAXIMUM_CHUNK_BYTES) {
+      int blockRowCount = reader.readBlock(block, BlockWriter.MAXIMUM_BLOCK_ROW_COUNT - rowCount);
+      if (blockRowCount == 0) {
+        break;
+      }
+      BlockInput input = new BlockInput(block.getBytes(), 0);
+      rowCount += blockRowCount;
+      sizeBytes = 0;
+      for (ColumnBuffer column : columns) {
+        column.decodeRows(input, blockRowCount, context);
+        sizeBytes += column.getSizeBytes();
+      }
+    }
+    context.releaseMemory();
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnBuffer column = columns.get(index);
+      column.fillVector(
+          NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index),
+          rowCount,
+          null,
+          context);
+      column.clear();
+    }
+    return rowCount;
+  }
+
+  @Override
+  public void close() {
+    context.close();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.StageDecision;
+import dev.stagewrite.query.plan.StagePlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one attempt has to do.
+ *
+ * @param isOnlyBatch whether the stage has no other batch
+ * @param lostRecord the batch's record, if the attempt is to replace the exchange data that it
+ *     names
+ */
+record BatchTask(
+    int stageIndex,
+    int batchIndex,
+    StageDecision decision,
+    BatchDescription description,
+    boolean isOnlyBatch,
+    @Nullable Fragment lostRecord) {
+  StagePlan getStage() {
+    return decision.plan();
+  }
+
+  /** Returns whether the batch can run in several passes, each over a part of its key hashes. */
+  boolean isDivisible() {
+    return getStage().listExchanges(ReadMode.PARTITIONED).stream()
+        .anyMatch(source -> description.ranges().containsKey(source.viewName()));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.plan.Session;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+
+/** The engines of one job, which all its stages share. Thread-safe. */
+final class EnginePool implements AutoCloseable {
+  /** DuckDB's operators need about this much memory for each thread before they can spill. */
+  private static final long MINIMUM_THREAD_MEMORY_BYTES = 128L << 20;
+
+  private final Session session;
+  private final EngineSettings slotSettings;
+  private final Function<EngineSettings, Engine> engineFactory;
+  private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
+
+  EnginePool(
+      Session session,
+      EngineSettings slotSettings,
+      Function<EngineSettings, Engine> engineFactory) {
+    this.session = session;
+    this.slotSettings = slotSettings;
+    this.engineFactory = engineFactory;
+  }
+
+  /**
+   * Returns an engine with at most {@code threadCount} threads and the memory of {@code shareCount}
+   * slots, which the caller releases or closes.
+   */
+  BatchEngine acquireEngine(int threadCount, int shareCount) {
+    long memoryBytes = slotSettings.memoryLimitBytes() * shareCount;
+    EngineSettings settings =
+        slotSettings
+            .withMemoryLimitBytes(memoryBytes)
+            .withThreadCount(
+                (int)
+                    Math.max(1, Math.min(threadCount, memoryBytes / MINIMUM_THREAD_MEMORY_BYTES)));
+    BatchEngine idleEngine = settings.equals(slotSettings) ? idleEngines.poll() : null;
+    return idleEngine != null
+        ? idleEngine
+        : new BatchEngine(session.openEngine(settings, engineFactory), settings);
+  }
+
+  void releaseEngine(BatchEngine engine) {
+    if (engine.getSettings().equals(slotSettings)) {
+      idleEngines.push(engine);
+    } else {
+      engine.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    idleEngines.forEach(BatchEngine::close);
+  }
+}
