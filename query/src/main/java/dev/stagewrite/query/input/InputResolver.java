@@ -1,10 +1,12 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.input.csv.CsvOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ public final class InputResolver {
 
   private final Environment environment;
   private final Engine engine;
+  private final Map<String, List<String>> csvOptions;
   private final InputLocator locator;
   private final Map<String, InputInventory.Entry> inventory = new ConcurrentSkipListMap<>();
   private final Map<String, Payload> attachments = new TreeMap<>();
@@ -29,6 +32,13 @@ public final class InputResolver {
    * counts.
    */
   public InputResolver(Environment environment, Engine engine) {
+    this(environment, engine, Map.of());
+  }
+
+  /** As above, with the {@code KEY=VALUE} options of CSV inputs, by input name. */
+  public InputResolver(
+      Environment environment, Engine engine, Map<String, List<String>> csvOptions) {
+    this.csvOptions = csvOptions;
     this.environment = environment;
     this.engine = engine;
     this.locator = new InputLocator(environment);
@@ -60,16 +70,24 @@ public final class InputResolver {
     List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     InputLocator.Content content = locator.locateInput(name, givenLocations);
     inventory.put(name, content.toInventoryEntry());
+    CsvOptions options = new CsvOptions(name, csvOptions.getOrDefault(name, List.of()));
     TableMetadata metadata = content.metadata();
+    boolean isCsv =
+        metadata == null
+            && content.files().stream().allMatch(file -> CsvSource.isCsv(file.location()));
+    if (!isCsv && !options.options().isEmpty()) {
+      throw StagewriteException.ofInvalidInput("Input '%s' has CSV options, but is not CSV", name);
+    }
     if (metadata != null) {
       return new IcebergSource(
           environment, name, locations.get(0), metadata, metadata.currentSnapshot());
     }
     List<ObjectInfo> files = content.files();
-    if (files.stream().allMatch(file -> CsvSource.isCsv(file.location()))) {
+    if (isCsv) {
       synchronized (engine) {
         String attachmentName = "csv-" + attachments.size() + ".parquet";
-        CsvSource source = new CsvSource(environment.store(), engine, name, files, attachmentName);
+        CsvSource source =
+            new CsvSource(environment.store(), engine, options, files, attachmentName);
         attachments.put(attachmentName, source.getContent());
         return source;
       }

@@ -21,7 +21,9 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,13 +46,14 @@ final class InputFixture implements AutoCloseable {
   final Environment environment = Environment.of(new LocalObjectStore());
   final Path root;
   final Engine engine;
+  final Map<String, List<String>> csvOptions = new HashMap<>();
   final InputResolver resolver;
   final InputFetcher fetcher;
 
   InputFixture(Path root) {
     this.root = root;
     engine = new Engine(EngineSettings.of(root.resolve("scratch"), 1).withTimeZone("Asia/Kolkata"));
-    resolver = new InputResolver(environment, engine);
+    resolver = new InputResolver(environment, engine, csvOptions);
     fetcher =
         new InputFetcher(
             environment,

@@ -2,156 +2,144 @@ package dev.stagewrite.query.input.csv;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
-import java.util.Optional;
+import dev.stagewrite.query.type.SqlType;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the type of a CSV column from all of its values. A column stays text unless every value
+ * Chooses the type of a column from its values in all files. A column stays text unless every value
  * converts without loss.
  */
 final class CsvColumn {
   private static final int INT64_PRECISION = 18;
-  private static final String SIGN = "[-−]?";
-  private static final String TIME =
-      "[0-9]{4}-[0-9]{2}-[0-9]{2}([ T][0-9]{2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]{1,6})?)?)";
-  private static final String DAY_AND_MONTH = "[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9]{4}";
+  private static final int MAXIMUM_DOUBLE_INTEGER_DIGITS = 15;
 
-  private final Engine engine;
-  private final String table;
-  private final String inputName;
+  /** Matches numbers, codes, dates, times and booleans. */
+  private static final Pattern NON_WORD_PATTERN =
+      Pattern.compile("(?i)[-+−(]?[0-9][-+0-9.,/: TZE)]*|true|false");
+
   private final String name;
-  private final String text;
+  private final CsvOptions options;
+  private final @Nullable String explicitType;
+  private final Set<String> valueTypes = new TreeSet<>();
+  private int integerDigitCount;
+  private int scale;
+  private int minimumQuotedScale = Integer.MAX_VALUE;
+  private boolean isRespelled;
+  private boolean hasWord;
+  private @Nullable String placeholder;
+  private @Nullable String ambiguity;
 
-  CsvColumn(Engine engine, String table, String inputName, String name) {
-    this.engine = engine;
-    this.table = table;
-    this.inputName = inputName;
+  CsvColumn(String name, CsvOptions options) {
     this.name = name;
-    this.text = Sql.quoteIdentifier(name);
+    this.options = options;
+    explicitType =
+        options.findValue("type." + name).map(type -> type.toUpperCase(Locale.ROOT)).orElse(null);
+  }
+
+  void addFile(CsvFormatDetector detector, Object location) {
+    detector
+        .findAmbiguity(explicitType != null)
+        .ifPresent(reason -> ambiguity = "in " + location + ", " + reason);
+  }
+
+  /** Returns the text to cast, in case the column gets a type. */
+  @Nullable String addCell(String text, CsvFormat.@Nullable Value value, boolean isQuoted) {
+    if (value == null
+        && explicitType == null
+        && CsvFormatDetector.PLACEHOLDER_PATTERN.matcher(text).matches()) {
+      placeholder = text;
+      return null;
+    }
+    valueTypes.add(value == null ? "VARCHAR" : value.type());
+    if (value == null) {
+      hasWord = hasWord || !NON_WORD_PATTERN.matcher(text).matches();
+      return text;
+    }
+    int pointIndex = (value.text() + ".").indexOf('.');
+    int valueScale = Math.max(0, value.text().length() - pointIndex - 1);
+    integerDigitCount =
+        Math.max(integerDigitCount, pointIndex - (value.text().startsWith("-") ? 1 : 0));
+    scale = Math.max(scale, valueScale);
+    minimumQuotedScale = isQuoted ? Math.min(minimumQuotedScale, valueScale) : minimumQuotedScale;
+    isRespelled |= !value.text().startsWith(text);
+    return value.text();
+  }
+
+  /** Returns whether the name is a word, above nothing but numbers, dates or booleans. */
+  boolean hasDistinctHeader() {
+    return !valueTypes.isEmpty()
+        && !hasWord
+        && !NON_WORD_PATTERN.matcher(name).matches()
+        && !CsvFormatDetector.isValue(name)
+        && !CsvFormatDetector.PLACEHOLDER_PATTERN.matcher(name).matches();
   }
 
   /**
-   * Returns the expression that converts the column. With {@code hasCommaDelimiter}, 1.234 is not
-   * ambiguous.
+   * Chooses the type. {@code mergesValues} tells whether two spellings have one value in a type.
    */
-  String formatValue(boolean hasCommaDelimiter) {
-    if (findValue("true").isEmpty()) {
-      return text;
+  String chooseType(Predicate<String> mergesValues, boolean areAllCellsQuoted) {
+    if (explicitType != null) {
+      ambiguity = explicitType.equals("VARCHAR") ? null : ambiguity;
+      return explicitType;
     }
-    return findNumber(hasCommaDelimiter)
-        .or(() -> findCast("(?i)true|false", text, "BOOLEAN"))
-        .or(
-            () ->
-                findCast(
-                    "-?(0|[1-9][0-9]{0,14})(\\.[0-9]{1,20})?([eE][-+]0?[0-9]{1,2})?",
-                    text,
-                    "DOUBLE"))
-        .or(() -> findCast("[0-9]{4}[-/][0-9]{1,2}[-/][0-9]{1,2}", text, "DATE"))
-        .or(() -> findCast(TIME + "?", text, "TIMESTAMP"))
-        .or(() -> findCast(TIME + "(Z|[-+][0-9]{2}(:?[0-9]{2})?)", text, "TIMESTAMPTZ"))
-        .or(this::findLocalDate)
-        .orElse(text);
-  }
-
-  private Optional<String> findNumber(boolean hasCommaDelimiter) {
-    boolean mayUsePoint =
-        matchesAll(SIGN + "(0|[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+)(\\.[0-9]+)?");
-    boolean mayUseComma =
-        matchesAll(SIGN + "(0|[1-9][0-9]*|[1-9][0-9]{0,2}(\\.[0-9]{3})+)(,[0-9]+)?");
-    if (!mayUsePoint && !mayUseComma) {
-      return Optional.empty();
+    String type = inferType();
+    boolean altersQuotedNumber =
+        type.equals("DOUBLE")
+            ? minimumQuotedScale < Integer.MAX_VALUE
+            : type.startsWith("DECIMAL") && minimumQuotedScale < scale;
+    if (altersQuotedNumber && areAllCellsQuoted && !mergesValues.test(type)) {
+      ambiguity =
+          "every cell is quoted, so its numbers may be amounts, or codes that %s would alter. For amounts, pass %s"
+              .formatted(type, options.formatArgument("type." + name + "=" + type));
+    } else if (placeholder != null && !altersQuotedNumber && !type.equals("VARCHAR")) {
+      ambiguity =
+          "'%s' may be text or a missing value. If it is missing, pass %s"
+              .formatted(placeholder, options.formatArgument("null=" + placeholder));
     }
-    if (mayUsePoint && mayUseComma) {
-      refuseAmbiguousValue(
-          "regexp_matches(" + text + (hasCommaDelimiter ? ", ',')" : ", '[.,]')"),
-          "its separator may mark thousands or decimals. Save the column without thousands separators and with a number of decimals other than three");
+    return altersQuotedNumber ? "VARCHAR" : type;
+  }
+
+  private String inferType() {
+    int precision = integerDigitCount + scale;
+    return switch (String.join(" ", valueTypes)) {
+      case "BOOLEAN", "DATE", "TIMESTAMP", "TIMESTAMPTZ" -> valueTypes.iterator().next();
+      case "DATE TIMESTAMP" -> "TIMESTAMP";
+      case "DATE TIMESTAMPTZ", "TIMESTAMP TIMESTAMPTZ", "DATE TIMESTAMP TIMESTAMPTZ" -> {
+        ambiguity =
+            "only some values have a UTC offset. To read the others in the job's time zone, pass "
+                + options.formatArgument("type." + name + "=TIMESTAMPTZ");
+        yield "TIMESTAMPTZ";
+      }
+      // Times of the form 09:05 sort correctly as text, and Spark cannot read a TIME column.
+      case "TIME" -> isRespelled ? "TIME" : "VARCHAR";
+      case "DOUBLE", "DECIMAL DOUBLE" ->
+          integerDigitCount <= MAXIMUM_DOUBLE_INTEGER_DIGITS ? "DOUBLE" : "VARCHAR";
+      case "DECIMAL" -> {
+        if (precision <= INT64_PRECISION) {
+          yield scale == 0 ? "BIGINT" : SqlType.ofDecimal(INT64_PRECISION, scale).toString();
+        }
+        // Longer integers are identifiers.
+        yield scale == 0 || precision > Column.MAXIMUM_DECIMAL_PRECISION
+            ? "VARCHAR"
+            : SqlType.ofDecimal(Column.MAXIMUM_DECIMAL_PRECISION, scale).toString();
+      }
+      default -> "VARCHAR";
+    };
+  }
+
+  void refuseAmbiguity() {
+    if (ambiguity != null) {
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' of CSV input '%s' is ambiguous: %s. To keep the text, pass %s",
+          name,
+          options.inputName(),
+          ambiguity,
+          options.formatArgument("type." + name + "=VARCHAR"));
     }
-    String number =
-        "replace("
-            + (mayUsePoint
-                ? "replace(" + text + ", ',', '')"
-                : "replace(replace(" + text + ", '.', ''), ',', '.')")
-            + ", '−', '-')";
-    return engine
-        .query(
-            "SELECT max(length(ltrim(split_part("
-                + number
-                + ", '.', 1), '-'))), max(length(split_part("
-                + number
-                + ", '.', 2))) FROM "
-                + table,
-            row -> {
-              int scale = row.getInt(2);
-              int precision = row.getInt(1) + scale;
-              // Longer integers are identifiers.
-              return precision > (scale == 0 ? INT64_PRECISION : Column.MAXIMUM_DECIMAL_PRECISION)
-                  ? Optional.<String>empty()
-                  : Optional.of(
-                      scale == 0
-                          ? "BIGINT"
-                          : "DECIMAL("
-                              + (precision > INT64_PRECISION
-                                  ? Column.MAXIMUM_DECIMAL_PRECISION
-                                  : INT64_PRECISION)
-                              + ","
-                              + scale
-                              + ")");
-            })
-        .get(0)
-        .map(type -> "CAST(" + number + " AS " + type + ")");
-  }
-
-  private Optional<String> findLocalDate() {
-    String normalized = "regexp_replace(" + text + ", '[-.]', '/', 'g')";
-    Optional<String> dayFirst =
-        findCast(DAY_AND_MONTH, "try_strptime(" + normalized + ", '%d/%m/%Y')", "DATE");
-    Optional<String> monthFirst =
-        findCast(DAY_AND_MONTH, "try_strptime(" + normalized + ", '%m/%d/%Y')", "DATE");
-    if (dayFirst.isPresent() && monthFirst.isPresent()) {
-      refuseAmbiguousValue(
-          dayFirst.get() + " <> " + monthFirst.get(),
-          "the day or the month may come first. Save the column as YYYY-MM-DD");
-    }
-    return dayFirst.or(() -> monthFirst);
-  }
-
-  private Optional<String> findCast(String pattern, String value, String type) {
-    return matchesAll(pattern)
-            && findValue("TRY_CAST(" + value + " AS " + type + ") IS NULL").isEmpty()
-        ? Optional.of("CAST(" + value + " AS " + type + ")")
-        : Optional.empty();
-  }
-
-  private void refuseAmbiguousValue(String condition, String explanation) {
-    findValue(condition)
-        .ifPresent(
-            value -> {
-              throw StagewriteException.ofInvalidInput(
-                  "Value '%s' in column '%s' of CSV input '%s' is ambiguous: %s",
-                  value, name, inputName, explanation);
-            });
-  }
-
-  private boolean matchesAll(String pattern) {
-    return findValue("NOT regexp_full_match(" + text + ", " + Sql.quoteLiteral(pattern) + ")")
-        .isEmpty();
-  }
-
-  private Optional<String> findValue(String condition) {
-    return engine
-        .query(
-            "SELECT "
-                + text
-                + " FROM "
-                + table
-                + " WHERE "
-                + text
-                + " IS NOT NULL AND "
-                + condition
-                + " LIMIT 1",
-            row -> row.getString(1))
-        .stream()
-        .findFirst();
   }
 }

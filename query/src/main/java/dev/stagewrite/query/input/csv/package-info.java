@@ -1,4 +1,4 @@
-/** Parses small CSV files with DuckDB's reader, and refuses those that can be read in two ways. */
+/** Parses small CSV files, and refuses those that can be read in two ways. */
 @NullMarked
 package dev.stagewrite.query.input.csv;
 
