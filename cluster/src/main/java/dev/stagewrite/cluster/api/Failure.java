@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.exchange.ExchangeLostException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,11 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
             ? thrown.getCause()
             : thrown;
     return new Failure(
-        StagewriteException.getCodeOf(failure), StagewriteException.describeFailure(failure));
+        StagewriteException.getCodeOf(failure),
+        StagewriteException.describeFailure(failure),
+        failure instanceof ExchangeLostException lost
+            ? new ExchangeLoss(lost.getBatchIndexes(), lost.isRecoverable())
+            : null);
   }
 
   /** Returns an exception with this code and message. */

@@ -2,13 +2,14 @@ package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
+import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.input.scan.ScanFunction;
 import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ final class BatchEngine implements AutoCloseable {
   private final EngineSettings settings;
   private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
-  private List<String> disabledOptimizers = List.of();
+  private String optimizerSettings = "";
   private @Nullable ScanFunction scanFunction;
   private @Nullable Preparation preparation;
   private @Nullable ResultStream query;
@@ -64,11 +65,12 @@ final class BatchEngine implements AutoCloseable {
     return rowTypes.computeIfAbsent(sink.columns(), columns -> new RowType(engine, columns));
   }
 
-  /** Turns off the optimizers {@code names}, in place of those of the last call. */
-  void disableOptimizers(List<String> names) {
-    if (!names.equals(disabledOptimizers)) {
-      engine.execute("SET disabled_optimizers = " + Sql.quoteLiteral(String.join(",", names)));
-      disabledOptimizers = names;
+  /** Selects the optimizers for the batches of {@code stage}. */
+  void configureOptimizers(StagePlan stage) {
+    String statement = EngineGuards.formatSettings(stage.sql(), stage.hints().disabledOptimizers());
+    if (!statement.equals(optimizerSettings)) {
+      engine.execute(statement);
+      optimizerSettings = statement;
       preparation = null;
     }
   }
