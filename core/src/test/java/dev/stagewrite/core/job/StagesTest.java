@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;

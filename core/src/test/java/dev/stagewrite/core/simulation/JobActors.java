@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 
 /** The processes that work on one job. Each opens the job for itself, so openers race too. */
@@ -68,9 +70,13 @@ record JobActors(World world, String jobId, WriteMode mode, int maximumStageCoun
 
   /** Replaces the plan, as {@code run --restart} does. */
   void runRestarter(Table table) {
+    restartJob(table);
+    runCoordinator(table);
+  }
+
+  private void restartJob(Table table) {
     world.model().getStageModel().allowRestart(jobId);
     createOpener(table).restartJob(jobId, Map.of(), this::defineJob);
-    runCoordinator(table);
   }
 
   /** Commits from the store alone. */
@@ -94,6 +100,9 @@ record JobActors(World world, String jobId, WriteMode mode, int maximumStageCoun
   void finishJob(Table table) {
     openJob(table);
     if (!new JobStateMachine(table, jobId).resolveState().state().hasEnded()) {
+      if (mode.isRewrite()) {
+        restartJob(table);
+      }
       Job job = stageJob(table);
       checkOutcome(() -> commitOnCurrentVersion(job, new Committer(job)));
     }
@@ -123,15 +132,24 @@ record JobActors(World world, String jobId, WriteMode mode, int maximumStageCoun
 
   /** Racing openers pin different inputs, so their stages and batch counts differ. */
   private JobDefinition defineJob(Optional<TableHead> head) {
-    return new JobDefinition(
-        mode,
-        SchemaAssigner.assignDefinition(COLUMNS, List.of("region"), mode, head),
-        false,
-        true,
-        StageActors.drawStages(world.random(), 1 + world.random().nextInt(maximumStageCount)),
-        Json.MAPPER.createObjectNode(),
-        Map.of(),
-        Map.of());
+    JobDefinition definition =
+        new JobDefinition(
+            mode,
+            SchemaAssigner.assignDefinition(COLUMNS, List.of("region"), mode, head),
+            false,
+            true,
+            StageActors.drawStages(world.random(), 1 + world.random().nextInt(maximumStageCount)),
+            Json.MAPPER.createObjectNode(),
+            Map.of(),
+            Map.of());
+    return mode.isRewrite()
+        ? JobDefinition.of(mode, definition.definition(), 1)
+            .withRewrite(
+                mode == WriteMode.UPSERT
+                    ? Rewrite.ofKeys(List.of(1))
+                    : Rewrite.ofFilter(
+                        Expressions.equal("region", TableModel.REWRITTEN_PARTITION), COLUMNS))
+        : definition;
   }
 
   private void commitJob(Job job, Committer committer) {
@@ -143,6 +161,10 @@ record JobActors(World world, String jobId, WriteMode mode, int maximumStageCoun
                 : committer::commitJob);
         return;
       } catch (StagewriteException e) {
+        // A job that rewrites files refuses an explicit base version.
+        if (mode.isRewrite() && e.getCode() == ErrorCode.INVALID_INPUT) {
+          return;
+        }
         if (!Set.of(ErrorCode.FRAGMENTS_MISSING, ErrorCode.CONFLICT, ErrorCode.OUTCOME_UNKNOWN)
             .contains(e.getCode())) {
           throw e;

@@ -52,7 +52,8 @@ final class Scheduler {
                   try {
                     actor.run();
                   } catch (RuntimeException | Error e) {
-                    if (!(e instanceof Crash)) {
+                    // Iceberg's scans wrap an error.
+                    if (!(e instanceof Crash || e.getCause() instanceof Crash)) {
                       recordFailure(e);
                     }
                   } finally {

@@ -34,15 +34,17 @@ final class Simulation {
   World runSeed() {
     try {
       List<JobActors> jobs =
-          IntStream.range(0, 2 + world.random().nextInt(3))
+          IntStream.range(0, 2 + world.random().nextInt(4))
               .mapToObj(
                   index ->
                       new JobActors(
                           world,
                           "job-" + index,
-                          WriteMode.values()[world.random().nextInt(3)],
+                          WriteMode.values()[
+                              world.random().nextInt(index == 0 ? 3 : WriteMode.values().length)],
                           index == 0 ? 4 : 1))
               .toList();
+      world.model().getStageModel().allowLosses(world.random().nextInt(3));
       startFaultyActors(jobs);
       world.scheduler().runUntilIdle();
       world.scheduler().startActor(0, () -> finishWithoutFaults(jobs));
@@ -89,12 +91,6 @@ final class Simulation {
           startMillis,
           startWindowMillis,
           job::runRestarter);
-      startActors(
-          "disk-failure",
-          world.random().nextInt(job.maximumStageCount()),
-          startMillis,
-          startWindowMillis,
-          table -> world.model().getStageModel().loseExchangeFile(job.jobId(), world.random()));
       startActors(
           "job-cleaner",
           world.random().nextInt(2),

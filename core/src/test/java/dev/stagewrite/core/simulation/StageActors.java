@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Attempt;
-import dev.stagewrite.core.job.ExchangeReleaser;
+import dev.stagewrite.core.job.BaseFiles;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -12,7 +12,11 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.core.job.StageRecord;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.ExchangeReleaser;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,24 +127,54 @@ record StageActors(World world, Job job) {
 
   private Optional<Fragment> stageBatch(int batchIndex, Set<String> inputLineage) {
     Attempt attempt = job.startAttempt(batchIndex);
-    int fileCount = new int[] {0, 1, 1, 2}[world.random().nextInt(4)];
-    for (int index = 0; index < fileCount; index++) {
-      int partition = world.random().nextInt(PARTITION_COUNT);
-      FileMetrics metrics =
-          new FileMetrics(
-              1,
-              List.of(Conversions.toByteBuffer(Types.IntegerType.get(), partition)),
-              List.of(),
-              List.of());
-      world
-          .model()
-          .addWrittenFile(
-              attempt.writeFile(Payload.of(CONTENT), metrics).location(),
-              attempt.getId(),
-              partition);
+    if (job.getPlan().mode().isRewrite()) {
+      rewritePartition(attempt);
+    } else {
+      for (int fileCount = new int[] {0, 1, 1, 2}[world.random().nextInt(4)];
+          fileCount > 0;
+          fileCount--) {
+        writeFile(
+            attempt,
+            world.random().nextInt(PARTITION_COUNT),
+            List.of(attempt.getId() + "/" + fileCount));
+      }
     }
-    return attempt.stageFragment(
-        extendLineage(inputLineage, "attempt-" + batchIndex + "=" + attempt.getId()));
+    Optional<Fragment> fragment =
+        attempt.stageFragment(
+            extendLineage(inputLineage, "attempt-" + batchIndex + "=" + attempt.getId()));
+    world.model().getStageModel().injectLoss(job.getId(), world.random());
+    return fragment;
+  }
+
+  private void rewritePartition(Attempt attempt) {
+    WriteMode mode = job.getPlan().mode();
+    List<String> removedRows = new ArrayList<>();
+    for (String uri : BaseFiles.read(job).deleteFilesByDataFile().keySet()) {
+      TableModel.WrittenFile file = world.model().getWrittenFile(Location.parse(uri));
+      if (file.partition() == TableModel.REWRITTEN_PARTITION) {
+        attempt.removeFile(Location.parse(uri), mode == WriteMode.COMPACT ? 0 : file.rows().size());
+        removedRows.addAll(file.rows());
+      }
+    }
+    List<String> rows = mode == WriteMode.COMPACT ? removedRows : List.of(attempt.getId());
+    if (mode != WriteMode.DELETE && !rows.isEmpty()) {
+      writeFile(attempt, TableModel.REWRITTEN_PARTITION, rows);
+    }
+  }
+
+  private void writeFile(Attempt attempt, int partition, List<String> rows) {
+    ByteBuffer value = Conversions.toByteBuffer(Types.IntegerType.get(), partition);
+    FileMetrics metrics =
+        new FileMetrics(
+            rows.size(),
+            List.of(value),
+            List.of(new FileMetrics.Column(1, null, null, null, null, value, value)),
+            List.of());
+    world
+        .model()
+        .addWrittenFile(
+            attempt.writeFile(Payload.of(CONTENT), metrics).location(),
+            new TableModel.WrittenFile(attempt.getId(), partition, rows));
   }
 
   private List<Integer> listBatches(int stageIndex) {

@@ -37,6 +37,8 @@ final class StageModel {
   private final Set<String> jobsWithLoss = new HashSet<>();
   private final Set<String> jobsWithRestart = new HashSet<>();
 
+  private int remainingLossCount;
+
   private record BatchKey(long generation, int batchIndex) {}
 
   StageModel(InMemoryObjectStore objects, Table table) {
@@ -57,12 +59,19 @@ final class StageModel {
     jobsWithRestart.add(jobId);
   }
 
+  void allowLosses(int count) {
+    remainingLossCount = count;
+  }
+
   void reportMissingData(long generation) {
     generationsWithMissingData.add(generation);
   }
 
-  /** Removes one of a job's exchange files, as the failure of a disk would. */
-  void loseExchangeFile(String jobId, RandomGenerator random) {
+  /** Sometimes removes one of a job's exchange files, as the failure of a disk would. */
+  void injectLoss(String jobId, RandomGenerator random) {
+    if (remainingLossCount == 0 || random.nextInt(4) > 0) {
+      return;
+    }
     Location prefix = table.getLayout().getExchangePrefix().resolve(jobId);
     List<Location> files =
         objects.getObjects().keySet().stream()
@@ -70,6 +79,7 @@ final class StageModel {
             .toList();
     if (!files.isEmpty()) {
       jobsWithLoss.add(jobId);
+      remainingLossCount--;
       objects.deleteObjects(List.of(files.get(random.nextInt(files.size()))));
     }
   }

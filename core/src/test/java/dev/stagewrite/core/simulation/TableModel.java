@@ -15,6 +15,7 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * records.
  */
 final class TableModel {
+  /** The partition whose rows every upsert, delete and compaction is about. */
+  static final int REWRITTEN_PARTITION = 0;
+
   private final InMemoryObjectStore objects;
   private final Table table;
   private final Map<Location, WrittenFile> writtenFiles = new HashMap<>();
@@ -49,7 +53,7 @@ final class TableModel {
   private Set<Location> referencedObjects = Set.of();
   private @Nullable TableHead head;
 
-  private record WrittenFile(String attemptId, int partition) {}
+  record WrittenFile(String attemptId, int partition, List<String> rows) {}
 
   TableModel(InMemoryObjectStore objects) {
     this.objects = objects;
@@ -69,8 +73,12 @@ final class TableModel {
     return stageModel;
   }
 
-  void addWrittenFile(Location location, String attemptId, int partition) {
-    writtenFiles.put(location, new WrittenFile(attemptId, partition));
+  void addWrittenFile(Location location, WrittenFile file) {
+    writtenFiles.put(location, file);
+  }
+
+  WrittenFile getWrittenFile(Location location) {
+    return writtenFiles.get(location);
   }
 
   /** Records that the user explicitly asked to commit a job on {@code version}. */
@@ -258,16 +266,19 @@ final class TableModel {
     Predicate<Location> isReplaced =
         file ->
             plan.mode() == WriteMode.OVERWRITE
+                || (plan.mode().isRewrite()
+                    && writtenFiles.get(file).partition() == REWRITTEN_PARTITION)
                 || (plan.mode() == WriteMode.OVERWRITE_PARTITIONS
                     && writtenPartitions.contains(writtenFiles.get(file).partition()));
-    Function<Long, Set<Location>> getReplacedFiles =
-        base -> filesOfVersion.get(base).stream().filter(isReplaced).collect(Collectors.toSet());
+    Function<Long, List<String>> getReplacedRows =
+        base -> listRows(filesOfVersion.get(base).stream().filter(isReplaced).toList());
     allowBaseVersion(jobId, plan.baseVersion());
     checkInvariant(
-        allowedBaseVersions.get(jobId).stream()
-            .anyMatch(
-                base ->
-                    getReplacedFiles.apply(base).equals(getReplacedFiles.apply(previousVersion))),
+        plan.mode().isRewrite()
+            || allowedBaseVersions.get(jobId).stream()
+                .anyMatch(
+                    base ->
+                        getReplacedRows.apply(base).equals(getReplacedRows.apply(previousVersion))),
         "P4: job %s with base versions %s replaced data of version %d",
         jobId,
         allowedBaseVersions.get(jobId),
@@ -293,16 +304,22 @@ final class TableModel {
       throw new AssertionError("P1: version " + version + " is unreadable: " + e.getMessage(), e);
     }
     checkInvariant(
-        actualFiles.size() == expectedFiles.size()
-            && expectedFiles.equals(new HashSet<>(actualFiles)),
+        plan.mode() == WriteMode.COMPACT
+            ? listRows(actualFiles).equals(listRows(filesOfVersion.get(previousVersion)))
+            : actualFiles.size() == expectedFiles.size()
+                && expectedFiles.equals(new HashSet<>(actualFiles)),
         "P2: version %d of job %s has files %s; expected %s",
         version,
         jobId,
         actualFiles,
         expectedFiles);
     references.addAll(actualFiles);
-    filesOfVersion.put(version, expectedFiles);
+    filesOfVersion.put(version, Set.copyOf(actualFiles));
     referencesOfSnapshot.put(snapshot.snapshotId(), references);
+  }
+
+  private List<String> listRows(Collection<Location> files) {
+    return files.stream().flatMap(file -> writtenFiles.get(file).rows().stream()).sorted().toList();
   }
 
   static void checkInvariant(boolean condition, String format, @Nullable Object... arguments) {

@@ -1,5 +1,8 @@
-package dev.stagewrite.core.job;
+package dev.stagewrite.core.maintenance;
 
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
