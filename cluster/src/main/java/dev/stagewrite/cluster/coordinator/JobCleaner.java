@@ -71,7 +71,8 @@ final class JobCleaner {
             environment.clock(),
             duration -> {},
             environment.random(),
-            environment.parallelism());
+            environment.parallelism(),
+            environment.catalogs());
     Runnable cleanup =
         () -> {
           collectGarbage(withoutSleep, key);

@@ -4,17 +4,22 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.stagewrite.core.StagewriteException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The address of an object or a prefix: {@code s3://bucket/key} or {@code file:///path}. As in
- * Iceberg metadata, the text is not percent-encoded.
+ * Iceberg metadata, the text is not percent-encoded. A table can also be {@code
+ * iceberg://catalog/namespace/table}, which no store can read.
  */
 public record Location(@JsonValue String uri) implements Comparable<Location> {
   private static final String S3_SCHEME = "s3://";
   private static final String FILE_SCHEME = "file://";
+  private static final String CATALOG_SCHEME = "iceberg://";
+  private static final Pattern CATALOG_PATTERN =
+      Pattern.compile("(iceberg://[^/]+(?:/[^/]+){2,})/*");
   private static final Pattern S3_PATTERN =
       Pattern.compile("s3[an]?://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9](?:/.*?)?)/*", Pattern.DOTALL);
   private static final Pattern SCHEME_PATTERN =
@@ -23,9 +28,11 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
   /** Wraps an already normalized URI. Use {@link #parse} for any other text. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public Location {
-    if (!uri.startsWith(S3_SCHEME) && !uri.startsWith(FILE_SCHEME + "/")) {
+    if (!uri.startsWith(S3_SCHEME)
+        && !uri.startsWith(FILE_SCHEME + "/")
+        && !uri.startsWith(CATALOG_SCHEME)) {
       throw StagewriteException.ofInvalidInput(
-          "Location '%s' must start with s3:// or file:///", uri);
+          "Location '%s' must start with s3://, file:/// or iceberg://", uri);
     }
   }
 
@@ -35,13 +42,17 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
     if (s3Matcher.matches()) {
       return new Location(S3_SCHEME + s3Matcher.group(1));
     }
+    Matcher catalogMatcher = CATALOG_PATTERN.matcher(text);
+    if (catalogMatcher.matches()) {
+      return new Location(catalogMatcher.group(1));
+    }
     String path = text.replaceFirst("^file:(//)?(?=/)", "");
     if (path.isBlank()
         || path.indexOf('\0') >= 0
         || SCHEME_PATTERN.matcher(path).matches()
         || (text.startsWith(FILE_SCHEME) && !text.startsWith(FILE_SCHEME + "/"))) {
       throw StagewriteException.ofInvalidInput(
-          "Location '%s' is not s3://bucket/prefix with a valid bucket name, a file:/// URI or a local path",
+          "Location '%s' is not s3://bucket/prefix with a valid bucket name, iceberg://catalog/namespace/table, a file:/// URI or a local path",
           text);
     }
     return of(Path.of(path));
@@ -85,6 +96,15 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
 
   public boolean isLocal() {
     return uri.startsWith(FILE_SCHEME);
+  }
+
+  public boolean isCatalogTable() {
+    return uri.startsWith(CATALOG_SCHEME);
+  }
+
+  /** Returns the catalog, the levels of the namespace and the name of a catalog table. */
+  public List<String> getCatalogPath() {
+    return List.of(removeTrailingSlash().uri.substring(CATALOG_SCHEME.length()).split("/", -1));
   }
 
   /** Returns the path of a local location. */

@@ -1,5 +1,7 @@
 package dev.stagewrite.core.storage;
 
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -37,6 +39,10 @@ public final class ObjectStores {
       @Override
       protected <T> T intercept(
           Operation operation, Location location, Function<ObjectStore, T> request) {
+        if (location.isCatalogTable()) {
+          throw StagewriteException.ofInvalidInput(
+              "%s is a table of a catalog; expected an s3:// or local location", location);
+        }
         if (location.isLocal()) {
           return request.apply(localStore);
         }

@@ -2,6 +2,7 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.ObjectStores;
 import java.security.SecureRandom;
@@ -21,12 +22,24 @@ public record Environment(
     Clock clock,
     Sleeper sleeper,
     RandomGenerator random,
-    Parallelism parallelism) {
+    Parallelism parallelism,
+    Catalogs catalogs) {
   private static final int REQUEST_CONCURRENCY = 64;
+
+  /** Creates an environment without catalogs. */
+  public Environment(
+      ObjectStore store,
+      Clock clock,
+      Sleeper sleeper,
+      RandomGenerator random,
+      Parallelism parallelism) {
+    this(store, clock, sleeper, random, parallelism, Catalogs.NONE);
+  }
 
   /** Returns the production environment for the store that the environment variables describe. */
   public static Environment fromVariables(Map<String, String> variables) {
-    return of(ObjectStores.fromVariables(variables));
+    return of(ObjectStores.fromVariables(variables))
+        .withCatalogs(Catalogs.fromVariables(variables));
   }
 
   /** Returns the production environment for {@code store}. */
@@ -37,6 +50,11 @@ public record Environment(
         Sleeper.SYSTEM,
         new SecureRandom(),
         Parallelism.ofThreads(REQUEST_CONCURRENCY));
+  }
+
+  /** Returns a copy with other catalogs. */
+  public Environment withCatalogs(Catalogs newCatalogs) {
+    return new Environment(store, clock, sleeper, random, parallelism, newCatalogs);
   }
 
   /** Returns a new random UUID in text form. */

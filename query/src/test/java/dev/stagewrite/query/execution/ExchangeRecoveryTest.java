@@ -3,9 +3,9 @@ package dev.stagewrite.query.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stagewrite.core.job.ExchangeReleaser;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StagedFile;
+import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;

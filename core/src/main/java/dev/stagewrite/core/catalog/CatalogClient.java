@@ -1,0 +1,208 @@
+package dev.stagewrite.core.catalog;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.rest.ErrorHandlers;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.auth.AuthManager;
+import org.apache.iceberg.rest.auth.AuthManagers;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Iceberg REST catalog. It uses Iceberg's HTTP client and authentication, but not its {@code
+ * RESTCatalog}, which chooses the requirements of a commit itself. Thread-safe.
+ */
+public final class CatalogClient {
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "rest.client.connection-timeout-ms", "10000", "rest.client.socket-timeout-ms", "60000");
+
+  private record Connection(RESTClient client, ResourcePaths paths) {}
+
+  private final String name;
+  private final Map<String, String> properties;
+  private @Nullable Connection connection;
+
+  CatalogClient(String name, Map<String, String> properties) {
+    this.name = name;
+    this.properties = RESTUtil.merge(DEFAULT_PROPERTIES, properties);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns a property of the local configuration, without the catalog's name in its key. */
+  public Optional<String> findProperty(String key) {
+    return Optional.ofNullable(properties.get(key));
+  }
+
+  /**
+   * Loads a table with all of its snapshots, or returns empty if the catalog has none of that name.
+   */
+  public Optional<LoadTableResponse> findTable(Location table) {
+    return sendRequest(
+        table,
+        target -> {
+          try {
+            return Optional.of(
+                target
+                    .client()
+                    .get(
+                        target.paths().table(toIdentifier(table)),
+                        Map.of("snapshots", "all"),
+                        LoadTableResponse.class,
+                        Map.of(),
+                        ErrorHandlers.tableErrorHandler()));
+          } catch (NoSuchTableException | NoSuchNamespaceException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  /** Creates a table without snapshots, and returns false if it exists. */
+  public boolean createTable(
+      Location table, PartitionSpec spec, Map<String, String> tableProperties) {
+    TableIdentifier identifier = toIdentifier(table);
+    CreateTableRequest request =
+        CreateTableRequest.builder()
+            .withName(identifier.name())
+            .withSchema(spec.schema())
+            .withPartitionSpec(spec)
+            .setProperties(tableProperties)
+            .build();
+    return sendRequest(
+        table,
+        target -> {
+          try {
+            target
+                .client()
+                .post(
+                    target.paths().tables(identifier.namespace()),
+                    request,
+                    LoadTableResponse.class,
+                    Map.of(),
+                    ErrorHandlers.createTableErrorHandler());
+            return true;
+          } catch (AlreadyExistsException e) {
+            return false;
+          }
+        });
+  }
+
+  /** Sends a commit. After any exception it may have been applied, or may still be. */
+  public void updateTable(Location table, UpdateTableRequest request) {
+    sendRequest(
+        table,
+        target ->
+            target
+                .client()
+                .post(
+                    target.paths().table(toIdentifier(table)),
+                    request,
+                    LoadTableResponse.class,
+                    Map.of(),
+                    ErrorHandlers.tableCommitHandler()));
+  }
+
+  private <T> T sendRequest(Location table, Function<Connection, T> request) {
+    try {
+      return request.apply(openConnection());
+    } catch (RuntimeException e) {
+      throw new StagewriteException(
+          classifyFailure(e),
+          "A request to catalog '"
+              + name
+              + "' for "
+              + table
+              + " failed: "
+              + e.getMessage()
+              + (e.getCause() instanceof IOException cause ? ": " + cause.getMessage() : ""),
+          e);
+    }
+  }
+
+  private static ErrorCode classifyFailure(RuntimeException failure) {
+    if (failure instanceof CommitFailedException) {
+      return ErrorCode.CONFLICT;
+    }
+    if (failure instanceof NotAuthorizedException
+        || failure instanceof ForbiddenException
+        || failure instanceof NoSuchNamespaceException) {
+      return ErrorCode.INVALID_INPUT;
+    }
+    return (failure instanceof RESTException && !(failure instanceof BadRequestException))
+            || failure instanceof CommitStateUnknownException
+        ? ErrorCode.STORE_UNAVAILABLE
+        : ErrorCode.FAILURE;
+  }
+
+  private synchronized Connection openConnection() {
+    if (connection == null) {
+      AuthManager authentication = AuthManagers.loadAuthManager(name, properties);
+      try (RESTClient initialClient = createHttpClient(properties);
+          AuthSession session = authentication.initSession(initialClient, properties)) {
+        Map<String, String> merged =
+            initialClient
+                .withAuthSession(session)
+                .get(
+                    ResourcePaths.config(),
+                    findProperty("warehouse")
+                        .map(warehouse -> Map.of("warehouse", warehouse))
+                        .orElse(Map.of()),
+                    ConfigResponse.class,
+                    Map.of(),
+                    ErrorHandlers.configErrorHandler())
+                .merge(properties);
+        RESTClient client = createHttpClient(merged);
+        connection =
+            new Connection(
+                client.withAuthSession(authentication.catalogSession(client, merged)),
+                ResourcePaths.forCatalogProperties(merged));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } finally {
+        if (connection == null) {
+          authentication.close();
+        }
+      }
+    }
+    return connection;
+  }
+
+  private static RESTClient createHttpClient(Map<String, String> settings) {
+    return HTTPClient.builder(settings)
+        .uri(settings.get("uri"))
+        .withHeaders(RESTUtil.configHeaders(settings))
+        .build();
+  }
+
+  private static TableIdentifier toIdentifier(Location table) {
+    return TableIdentifier.of(table.getCatalogPath().stream().skip(1).toArray(String[]::new));
+  }
+}
