@@ -61,11 +61,13 @@ final class FileRemover {
 
   private final Job job;
   private final Selector selector;
+  private final int formatVersion;
   private final IntFunction<PartitionSpec> specOfId;
 
   /** {@code specOfId} returns a spec of the table, bound to its schema after the commit. */
-  FileRemover(Job job, Selector selector, IntFunction<PartitionSpec> specOfId) {
+  FileRemover(Job job, Selector selector, IntFunction<PartitionSpec> specOfId, int formatVersion) {
     this.job = job;
+    this.formatVersion = formatVersion;
     this.selector = selector;
     this.specOfId = specOfId;
   }
@@ -101,7 +103,7 @@ final class FileRemover {
     DataFileChecksums checksums =
         DataFileChecksums.read(table.getStore(), manifest.location(), content);
     List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
-    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId);
+    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
     long deletedSizeBytes = 0;
     for (DataFile file : liveFiles) {
       if (selector.isReplaced(file)) {

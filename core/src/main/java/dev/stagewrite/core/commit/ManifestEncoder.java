@@ -1,6 +1,7 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.DataFileChecksums;
@@ -15,7 +16,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ManifestEncoder {
   /** Iceberg defaults to gzip level 9. journal/manifest-size.md compares the levels. */
   private static final Map<String, String> WRITER_PROPERTIES =
-      Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
+      Map.of(org.apache.iceberg.TableProperties.AVRO_COMPRESSION_LEVEL, "1");
 
   private final InMemoryOutputFile output;
   private final ManifestWriter<DataFile> writer;
@@ -31,6 +31,18 @@ final class ManifestEncoder {
 
   /** With a null {@code snapshotId}, the entries inherit it from the manifest list. */
   ManifestEncoder(Job job, PartitionSpec spec, @Nullable Long snapshotId) {
+    this(
+        job,
+        spec,
+        snapshotId,
+        TableProperties.getFormatVersion(TableProperties.getWriterProperties(job.getPlan())));
+  }
+
+  /**
+   * A manifest of existing files needs the table's current {@code formatVersion}, to keep their row
+   * ids.
+   */
+  ManifestEncoder(Job job, PartitionSpec spec, @Nullable Long snapshotId, int formatVersion) {
     Table table = job.getTable();
     output =
         new InMemoryOutputFile(
@@ -39,7 +51,7 @@ final class ManifestEncoder {
                 .getManifestPrefix(job.getId())
                 .resolve(table.getEnvironment().generateUuid() + ".avro")
                 .uri());
-    writer = ManifestFiles.write(2, spec, output, snapshotId, WRITER_PROPERTIES);
+    writer = ManifestFiles.write(formatVersion, spec, output, snapshotId, WRITER_PROPERTIES);
   }
 
   void addFile(DataFile file, int crc32c) {

@@ -53,6 +53,8 @@ final class VersionBuilder {
         head == null
             ? job.getSpec().schema()
             : DefinitionChecker.reconcileSchema(job, head.metadata());
+    MetadataEditor editor = new MetadataEditor(table, head);
+    editor.setProperties(job.getPlan().properties());
     FileRemover remover =
         new FileRemover(
             job,
@@ -62,20 +64,21 @@ final class VersionBuilder {
             specId ->
                 specId == job.getSpec().specId()
                     ? job.getSpec().toUnbound().bind(schema)
-                    : Objects.requireNonNull(head).metadata().spec(specId));
+                    : Objects.requireNonNull(head).metadata().spec(specId),
+            editor.getFormatVersion());
 
-    MetadataEditor editor = new MetadataEditor(table, head);
     long version = editor.getNextSequenceNumber();
     long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
     List<FileRemover.Result> rewrites =
         remover.rewriteManifests(base.parentManifests(), snapshotId, version);
     List<ManifestDescriptor> manifests =
-        Stream.concat(
-                ranges.stream()
-                    .flatMap(range -> range.manifests().stream())
-                    .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
-                rewrites.stream().map(FileRemover.Result::manifest))
-            .toList();
+        editor.assignRowIds(
+            Stream.concat(
+                    ranges.stream()
+                        .flatMap(range -> range.manifests().stream())
+                        .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
+                    rewrites.stream().map(FileRemover.Result::manifest))
+                .toList());
     StagedTotals totals =
         ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
     CommitResult result =
@@ -105,7 +108,7 @@ final class VersionBuilder {
     Location manifestList =
         table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
     editor.setDefinition(schema, job.getSpec());
-    editor.setProperties(job.getPlan().properties());
+
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
     PointerUpdate update = table.prepareUpdate(head);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
@@ -114,6 +117,7 @@ final class VersionBuilder {
         manifestList,
         () ->
             ManifestListEncoder.encodeManifestList(
+                editor.getFormatVersion(),
                 snapshotId,
                 parentId,
                 version,

@@ -5,10 +5,12 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Refuses a partition overwrite that would remove other rows than the job replaces. */
@@ -41,7 +43,8 @@ final class PartitionOverwriteRules {
             default -> true;
           };
       if (!isAligned
-          && spec.schema().findType(field.sourceId()).equals(Types.TimestampType.withZone())) {
+          && Set.<Type>of(Types.TimestampType.withZone(), Types.TimestampNanoType.withZone())
+              .contains(spec.schema().findType(field.sourceId()))) {
         throw StagewriteException.ofInvalidInput(
             "Mode overwrite-partitions cannot run in time zone %s: the partitions of %s are in UTC, so it would delete rows of the adjacent local %s. Run the job in UTC, or partition by a DATE column that holds the local date",
             zone, describeField(spec, field), field.transform());

@@ -1,7 +1,6 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.Digests;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
@@ -17,11 +16,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import org.apache.iceberg.Schema;
 
 /** Validates a job's definition, and stores it under a new plan id (rule 1). */
 record PlanWriter(Table table, int rangeSize) {
-  private static final int ICEBERG_FORMAT_VERSION = 2;
   private static final int CHUNK_SIZE = 1000;
 
   /** A stored plan that no state names yet. */
@@ -41,7 +38,8 @@ record PlanWriter(Table table, int rangeSize) {
       Map<String, String> options,
       JobDefinition definition,
       Optional<TableHead> head) {
-    checkColumnTypes(definition.definition().parseSpec().schema());
+    TableProperties.checkChanges(definition.properties());
+    TableProperties.checkFormatVersion(definition.definition(), definition.properties());
     Rewrite rewrite = definition.rewrite();
     if (definition.mode().isRewrite() != (rewrite != null)) {
       throw StagewriteException.ofInvalidInput(
@@ -110,17 +108,6 @@ record PlanWriter(Table table, int rangeSize) {
         List.copyOf(lastFiles.entrySet()),
         file -> table.getStore().putObject(file.getKey(), file.getValue(), WriteCondition.NONE));
     return new WrittenPlan(planId, Digests.computeSha256(header), plan);
-  }
-
-  private static void checkColumnTypes(Schema schema) {
-    try {
-      Schema.checkCompatibility(schema, ICEBERG_FORMAT_VERSION);
-    } catch (IllegalStateException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "The job's columns do not fit the table's Iceberg format version. " + e.getMessage(),
-          e);
-    }
   }
 
   private static List<Stage> reserveIndexes(List<StageDefinition> definitions) {

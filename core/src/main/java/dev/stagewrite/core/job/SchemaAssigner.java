@@ -55,8 +55,7 @@ public final class SchemaAssigner {
             : evolveSchema(metadata, columns, mode);
     return TableDefinition.of(PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata))
         .withWriterProperties(
-            TableProperties.selectWriterProperties(
-                metadata == null ? Map.of() : metadata.properties()));
+            metadata == null ? Map.of() : TableProperties.selectWriterProperties(metadata));
   }
 
   /**
@@ -171,7 +170,8 @@ public final class SchemaAssigner {
       }
       return !isOverwrite
               && (TypeUtil.isPromotionAllowed(output, table.asPrimitiveType())
-                  || NumberConverter.needsConversion(output, table))
+                  || NumberConverter.needsConversion(output, table)
+                  || differsInTimeUnit(output, table))
           ? table
           : null;
     }
@@ -199,6 +199,19 @@ public final class SchemaAssigner {
       return createMapType(key, value);
     }
     return null;
+  }
+
+  /**
+   * Returns whether one type is a timestamp in microseconds, and the other the same in nanoseconds.
+   */
+  public static boolean differsInTimeUnit(Type first, Type second) {
+    if (first instanceof Types.TimestampNanoType) {
+      return second instanceof Types.TimestampType
+          && differsInTimeUnit(/* first= */ second, /* second= */ first);
+    }
+    return first instanceof Types.TimestampType microseconds
+        && second instanceof Types.TimestampNanoType nanoseconds
+        && microseconds.shouldAdjustToUTC() == nanoseconds.shouldAdjustToUTC();
   }
 
   private Types.NestedField createField(Types.NestedField output) {

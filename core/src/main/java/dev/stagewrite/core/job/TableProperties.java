@@ -1,8 +1,13 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.TableDefinition;
+import dev.stagewrite.core.table.TableHead;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 
 /** The table properties that Stagewrite interprets, and the changes that a job may request. */
 public final class TableProperties {
@@ -14,6 +19,7 @@ public final class TableProperties {
    */
   public static final String DELTA_ENCODINGS = "stagewrite.parquet.delta-encodings";
 
+  private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
   private TableProperties() {}
@@ -27,9 +33,9 @@ public final class TableProperties {
     if (key.isBlank() || !key.equals(key.strip())) {
       throw createRefusal(key, value, "the key is empty, or starts or ends with whitespace");
     }
-    if (key.equals(org.apache.iceberg.TableProperties.FORMAT_VERSION)) {
-      if (!value.equals("2")) {
-        throw createRefusal(key, value, "expected 2");
+    if (key.equals(FORMAT_VERSION)) {
+      if (!value.matches("[23]")) {
+        throw createRefusal(key, value, "expected 2 or 3");
       }
     } else if (org.apache.iceberg.TableProperties.RESERVED_PROPERTIES.contains(key)) {
       throw createRefusal(key, value, "Iceberg reserves this key");
@@ -48,9 +54,17 @@ public final class TableProperties {
   }
 
   /** Returns the properties that affect how data files are encoded. */
-  static Map<String, String> selectWriterProperties(Map<String, String> properties) {
+  static Map<String, String> selectWriterProperties(TableMetadata metadata) {
+    Map<String, String> selected = selectWriterProperties(metadata.properties());
+    if (metadata.formatVersion() > 2) {
+      selected.put(FORMAT_VERSION, String.valueOf(metadata.formatVersion()));
+    }
+    return selected;
+  }
+
+  private static Map<String, String> selectWriterProperties(Map<String, String> properties) {
     Map<String, String> selected = new TreeMap<>(properties);
-    selected.keySet().removeIf(key -> !key.equals(DELTA_ENCODINGS));
+    selected.keySet().removeIf(key -> !key.equals(DELTA_ENCODINGS) && !key.equals(FORMAT_VERSION));
     return selected;
   }
 
@@ -60,5 +74,35 @@ public final class TableProperties {
 
     properties.putAll(selectWriterProperties(plan.properties()));
     return properties;
+  }
+
+  /** Returns the Iceberg format version that {@code properties} state, which defaults to 2. */
+  public static int getFormatVersion(Map<String, String> properties) {
+    return Integer.parseInt(properties.getOrDefault(FORMAT_VERSION, "2"));
+  }
+
+  /** Returns whether a table can store nanosecond timestamps after the property {@code changes}. */
+  public static boolean supportsNanoseconds(Optional<TableHead> head, Map<String, String> changes) {
+    return getFormatVersion(changes) >= 3
+        || head.filter(found -> found.metadata().formatVersion() >= 3).isPresent();
+  }
+
+  /** Refuses a job that lowers the format version, or whose columns need a higher one. */
+  static void checkFormatVersion(TableDefinition definition, Map<String, String> changes) {
+    int tableVersion = getFormatVersion(definition.writerProperties());
+    if (changes.containsKey(FORMAT_VERSION) && getFormatVersion(changes) < tableVersion) {
+      throw createRefusal(
+          FORMAT_VERSION,
+          String.valueOf(getFormatVersion(changes)),
+          "the table has format version " + tableVersion + ", which cannot be lowered");
+    }
+    try {
+      Schema.checkCompatibility(
+          definition.parseSpec().schema(), Math.max(tableVersion, getFormatVersion(changes)));
+    } catch (IllegalStateException e) {
+      throw StagewriteException.ofInvalidInput(
+          "The job's columns do not fit the table's Iceberg format version; set the table property format-version=3. %s",
+          e.getMessage());
+    }
   }
 }

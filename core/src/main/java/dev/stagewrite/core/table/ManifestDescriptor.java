@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId the snapshot that added the manifest; meaningless before {@link
  *     #assignSnapshot}
+ * @param firstRowId the first id of the rows whose entries have none; null before format version 3
  */
 public record ManifestDescriptor(
     Location location,
@@ -25,7 +26,8 @@ public record ManifestDescriptor(
     long addedRowCount,
     long existingRowCount,
     long deletedRowCount,
-    List<FieldSummary> partitions) {
+    List<FieldSummary> partitions,
+    @Nullable Long firstRowId) {
   private static final long UNASSIGNED = -1;
 
   /** The range of one partition field in a manifest. */
@@ -60,7 +62,8 @@ public record ManifestDescriptor(
                         field.containsNaN(),
                         field.lowerBound(),
                         field.upperBound()))
-            .toList());
+            .toList(),
+        file.firstRowId());
   }
 
   /** Returns this new manifest as part of a snapshot. Its added entries inherit both values. */
@@ -78,7 +81,27 @@ public record ManifestDescriptor(
         addedRowCount,
         existingRowCount,
         deletedRowCount,
-        partitions);
+        partitions,
+        firstRowId);
+  }
+
+  /** Returns this manifest with row ids from {@code newFirstRowId}. */
+  ManifestDescriptor assignRowIds(long newFirstRowId) {
+    return new ManifestDescriptor(
+        location,
+        sizeBytes,
+        specId,
+        sequenceNumber,
+        minimumSequenceNumber,
+        snapshotId,
+        addedFileCount,
+        existingFileCount,
+        deletedFileCount,
+        addedRowCount,
+        existingRowCount,
+        deletedRowCount,
+        partitions,
+        newFirstRowId);
   }
 
   /** Returns the number of entries that are not DELETED. */

@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a descriptor to Iceberg's manifest reader, which has no public constructor for one. */
 record ManifestFileView(ManifestDescriptor descriptor) implements ManifestFile {
@@ -79,5 +80,10 @@ record ManifestFileView(ManifestDescriptor descriptor) implements ManifestFile {
   @Override
   public ManifestFile copy() {
     return this;
+  }
+
+  @Override
+  public @Nullable Long firstRowId() {
+    return descriptor.firstRowId();
   }
 }

@@ -12,10 +12,11 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a format version 2 manifest list. Iceberg's own writer for it is not public. */
+/** Encodes a manifest list. Iceberg's own writer for it is not public. */
 public final class ManifestListEncoder {
   private static final Schema SCHEMA =
       new Schema(
@@ -33,26 +34,30 @@ public final class ManifestListEncoder {
           ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
           ManifestFile.DELETED_ROWS_COUNT.asRequired(),
           ManifestFile.PARTITION_SUMMARIES);
+  private static final Schema VERSION_3_SCHEMA =
+      TypeUtil.join(SCHEMA, new Schema(ManifestFile.FIRST_ROW_ID));
   private static final int DATA_CONTENT = 0;
 
   private ManifestListEncoder() {}
 
   /** Returns the content of a snapshot's manifest list, with {@code properties} in its header. */
   public static byte[] encodeManifestList(
+      int formatVersion,
       long snapshotId,
       @Nullable Long parentId,
       long sequenceNumber,
       List<ManifestDescriptor> manifests,
       Map<String, String> properties) {
+    Schema schema = formatVersion < 3 ? SCHEMA : VERSION_3_SCHEMA;
     InMemoryOutputFile file = new InMemoryOutputFile("manifest-list");
     try (FileAppender<StructLike> appender =
         InternalData.write(FileFormat.AVRO, file)
-            .schema(SCHEMA)
+            .schema(schema)
             .named("manifest_file")
             .meta("snapshot-id", String.valueOf(snapshotId))
             .meta("parent-snapshot-id", String.valueOf(parentId))
             .meta("sequence-number", String.valueOf(sequenceNumber))
-            .meta("format-version", "2")
+            .meta("format-version", String.valueOf(formatVersion))
             .build()) {
       for (ManifestDescriptor manifest : manifests) {
         List<StructLike> partitions =
@@ -68,7 +73,7 @@ public final class ManifestListEncoder {
                 .toList();
         appender.add(
             createRecord(
-                SCHEMA.asStruct(),
+                schema.asStruct(),
                 manifest.location().uri(),
                 manifest.sizeBytes(),
                 manifest.specId(),
@@ -82,7 +87,8 @@ public final class ManifestListEncoder {
                 manifest.addedRowCount(),
                 manifest.existingRowCount(),
                 manifest.deletedRowCount(),
-                partitions));
+                partitions,
+                manifest.firstRowId()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -92,7 +98,7 @@ public final class ManifestListEncoder {
 
   private static StructLike createRecord(Types.StructType type, @Nullable Object... values) {
     GenericRecord record = GenericRecord.create(type);
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < record.size(); index++) {
       record.set(index, values[index]);
     }
     return record;

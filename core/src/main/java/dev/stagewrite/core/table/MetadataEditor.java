@@ -37,6 +37,7 @@ public final class MetadataEditor {
   private static final int METADATA_LOG_LIMIT = 100;
   private final ObjectNode root;
   private final long timestampMillis;
+  private final long firstRowId;
   private final BitSet rolledBackVersions;
 
   /** Starts from {@code base}, or from an empty table if it is null. */
@@ -69,6 +70,33 @@ public final class MetadataEditor {
       }
     }
     root.put("last-updated-ms", timestampMillis);
+    firstRowId = root.path("next-row-id").longValue();
+  }
+
+  public int getFormatVersion() {
+    return root.get("format-version").intValue();
+  }
+
+  /**
+   * Returns the manifests of the next snapshot, each with the row ids that format version 3
+   * requires. Call it after {@link #setProperties} and before {@link #addSnapshot}.
+   */
+  public List<ManifestDescriptor> assignRowIds(List<ManifestDescriptor> manifests) {
+    if (getFormatVersion() < 3) {
+      return manifests;
+    }
+    long nextRowId = firstRowId;
+    List<ManifestDescriptor> assigned = new ArrayList<>();
+    for (ManifestDescriptor manifest : manifests) {
+      if (manifest.firstRowId() == null) {
+        assigned.add(manifest.assignRowIds(nextRowId));
+        nextRowId += manifest.addedRowCount() + manifest.existingRowCount();
+      } else {
+        assigned.add(manifest);
+      }
+    }
+    root.put("next-row-id", nextRowId);
+    return assigned;
   }
 
   public String getTableUuid() {
@@ -199,6 +227,11 @@ public final class MetadataEditor {
             .put("timestamp-ms", timestampMillis)
             .put("manifest-list", manifestList.uri())
             .put("schema-id", root.get("current-schema-id").intValue());
+    if (getFormatVersion() >= 3) {
+      snapshot
+          .put("first-row-id", firstRowId)
+          .put("added-rows", root.get("next-row-id").longValue() - firstRowId);
+    }
     if (parentId != null) {
       snapshot.put("parent-snapshot-id", parentId);
     }
@@ -243,14 +276,18 @@ public final class MetadataEditor {
     root.putArray("snapshot-log").addAll(log);
   }
 
-  /** Sets table properties. An empty value removes its property. */
+  /**
+   * Sets table properties. An empty value removes its property, and the format version only rises.
+   */
   public void setProperties(Map<String, String> changes) {
     ObjectNode properties = root.withObjectProperty("properties");
     changes.forEach(
         (name, value) -> {
-          if (value.isEmpty()) {
+          if (name.equals("format-version")) {
+            raiseNumber(name, Integer.parseInt(value));
+          } else if (value.isEmpty()) {
             properties.remove(name);
-          } else if (!name.equals("format-version")) {
+          } else {
             properties.put(name, value);
           }
         });

@@ -13,6 +13,7 @@ import org.apache.iceberg.types.Types;
  */
 public final class PartitionTransform {
   private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
   private final PartitionField field;
   private final String columnName;
   private final Type columnType;
@@ -35,9 +36,11 @@ public final class PartitionTransform {
     // exact.
     Object result =
         transform.apply(
-            columnType instanceof Types.TimestampType
-                ? (Object) (Math.floorDiv((Long) value, MICROS_PER_SECOND) * MICROS_PER_SECOND)
-                : value);
+            switch (columnType.typeId()) {
+              case TIMESTAMP -> (Long) value - Math.floorMod((Long) value, MICROS_PER_SECOND);
+              case TIMESTAMP_NANO -> (Long) value - Math.floorMod((Long) value, NANOS_PER_SECOND);
+              default -> value;
+            });
     boolean hasOverflowed =
         result instanceof BigDecimal decimal
             ? decimal.precision() > ((Types.DecimalType) columnType).precision()
