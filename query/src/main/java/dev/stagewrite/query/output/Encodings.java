@@ -1,5 +1,7 @@
 package dev.stagewrite.query.output;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Parquet's value encodings. */
@@ -201,8 +203,20 @@ final class Encodings {
   }
 
   private static void writeNumbers(ValueBuffer values, int widthBytes, ByteSink sink) {
-    for (int index = 0; index < values.getCount(); index++) {
-      sink.writeNumber(values.getWords()[index], widthBytes);
+    int count = values.getCount();
+    long[] words = values.getWords();
+    byte[] target = sink.reserveBytes(count * widthBytes);
+    int offset = sink.getSize();
+    if (widthBytes == Long.BYTES) {
+      ByteBuffer.wrap(target, offset, count * widthBytes)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asLongBuffer()
+          .put(words, 0, count);
+    } else {
+      for (int index = 0; index < count; index++) {
+        ByteSink.setLong(target, offset + Integer.BYTES * index, words[index]);
+      }
     }
+    sink.setSize(offset + count * widthBytes);
   }
 }

@@ -1,21 +1,11 @@
 package dev.stagewrite.query.output;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.apache.iceberg.PartitionSpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query and encodes its rows as Iceberg data files, with one open file for each partition.
@@ -28,34 +18,8 @@ public final class ResultWriter {
   private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
 
   private static final AtomicInteger WRITER_COUNT = new AtomicInteger();
-  private static final long MAXIMUM_SLICE_BYTES = 8L << 20;
 
-  private final ParquetSchema schema;
-  private final List<FieldReader> readers;
-  private final Partitioner partitioner;
-  private final PageScratch scratch;
-  private final FileOptions options;
-  private final long memoryLimitBytes;
-  private final Consumer<EncodedFile> sink;
-  private final Map<List<@Nullable Object>, ParquetFileWriter> openFiles = new LinkedHashMap<>();
-  private Entries rows = Entries.ofRange(0, 0);
-  private long retainedBytes;
-
-  private ResultWriter(
-      FileOptions options,
-      List<DuckDbType.Field> columns,
-      PageScratch scratch,
-      long memoryLimitBytes,
-      Consumer<EncodedFile> sink) {
-    PartitionSpec spec = options.spec();
-    schema = new ParquetSchema(spec.schema());
-    readers = FieldReader.matchColumns(schema, spec.schema().columns(), columns);
-    partitioner = new Partitioner(spec, schema, readers);
-    this.scratch = scratch;
-    this.options = options;
-    this.memoryLimitBytes = memoryLimitBytes;
-    this.sink = sink;
-  }
+  private ResultWriter() {}
 
   /**
    * Encodes the result of {@code sql} as {@link #encodeResult} does, and uploads each file on this
@@ -103,72 +67,13 @@ public final class ResultWriter {
       ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
 
     WRITER_COUNT.incrementAndGet();
-    try (PageScratch scratch = PageScratch.acquireScratch()) {
-      ResultWriter writer =
-          new ResultWriter(options, result.getColumns(), scratch, memoryLimitBytes, sink);
-      result.readChunks(writer::writeChunk);
-      List.copyOf(writer.openFiles.keySet()).forEach(writer::finishFile);
+    try (ChunkEncoder encoder =
+        new ChunkEncoder(
+            options, result.getColumns(), () -> memoryLimitBytes / WRITER_COUNT.get(), sink)) {
+      result.readChunks(encoder::writeChunk);
+      encoder.finishFiles();
     } finally {
       WRITER_COUNT.decrementAndGet();
     }
-  }
-
-  /**
-   * Writes a chunk in slices, so that large values overshoot neither a page nor the target file
-   * size.
-   */
-  private void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
-    long sizeBytes = FieldReader.loadVectors(readers, vectors, rowCount);
-    long sliceCount =
-        1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + options.targetFileSizeBytes() / 4);
-    int sliceLength = (int) Math.max(1, rowCount / sliceCount);
-    for (int firstRow = 0; firstRow < rowCount; firstRow += sliceLength) {
-      int count = Math.min(sliceLength, rowCount - firstRow);
-      if (rows.count() != count || rows.indexes()[0] != firstRow) {
-        rows = Entries.ofRange(firstRow, count);
-      }
-      partitioner.splitRows(rows, this::writeRows);
-      long shareBytes = memoryLimitBytes / WRITER_COUNT.get();
-      if (retainedBytes > shareBytes) {
-        reduceMemory(shareBytes / 8 * 7);
-      }
-    }
-  }
-
-  private void writeRows(List<@Nullable Object> partition, Entries partitionRows) {
-    ParquetFileWriter file =
-        openFiles.computeIfAbsent(
-            partition,
-            unused -> new ParquetFileWriter(schema, scratch, options.hasDeltaEncodings()));
-    retainedBytes -= file.getRetainedBytes();
-    file.writeRows(readers, partitionRows);
-    boolean isFull = file.hasReachedSize(options.targetFileSizeBytes());
-    retainedBytes += file.getRetainedBytes();
-    if (isFull) {
-      finishFile(partition);
-    }
-  }
-
-  /**
-   * Encodes all buffered values, and then finishes the largest files until at most {@code
-   * goalBytes} are retained.
-   */
-  private void reduceMemory(long goalBytes) {
-    openFiles.values().forEach(ParquetFileWriter::releaseBuffers);
-    retainedBytes =
-        openFiles.values().stream().mapToLong(ParquetFileWriter::getRetainedBytes).sum();
-    List<List<@Nullable Object>> partitions = new ArrayList<>(openFiles.keySet());
-    partitions.sort(
-        Comparator.comparingLong(
-            partition -> -requireNonNull(openFiles.get(partition)).getRetainedBytes()));
-    for (int index = 0; retainedBytes > goalBytes; index++) {
-      finishFile(partitions.get(index));
-    }
-  }
-
-  private void finishFile(List<@Nullable Object> partition) {
-    ParquetFileWriter file = requireNonNull(openFiles.remove(partition));
-    retainedBytes -= file.getRetainedBytes();
-    sink.accept(file.finishFile(partitioner.serializePartition(partition)));
   }
 }

@@ -156,11 +156,21 @@ class ResultWriterTest {
   void finishesFilesAtTheTargetSize() {
     String sql = "SELECT i, md5(i::VARCHAR) AS v FROM range(100000) r(i)";
     List<EncodedFile> files = fixture.encodeFiles(sql, fixture.startSpec(sql).build(), 200_000);
-    assertThat(files.subList(0, files.size() - 1))
+    assertThat(files.subList(0, files.size() - 2))
         .hasSizeGreaterThan(5)
         .allSatisfy(
             file -> assertThat(file.payload().getSizeBytes()).isBetween(150_000L, 250_000L));
     fixture.assertSameRows(files, sql);
+  }
+
+  @Test
+  void writesNoSmallRemainder() {
+    for (int rowCount = 12_000; rowCount < 30_000; rowCount += 1500) {
+      String sql = "SELECT md5(i::VARCHAR) AS v FROM range(" + rowCount + ") r(i)";
+      assertThat(fixture.encodeFiles(sql, fixture.startSpec(sql).build(), 200_000))
+          .allSatisfy(
+              file -> assertThat(file.payload().getSizeBytes()).isBetween(90_000L, 250_000L));
+    }
   }
 
   @Test

@@ -20,86 +20,34 @@ import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one Parquet file in memory. */
-final class ParquetFileWriter {
+/** Combines encoded row groups into a Parquet file. */
+final class ParquetFileBuilder {
   private static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
-  private static final int ROW_GROUP_ROW_COUNT = 1 << 20;
-  private static final long ROW_GROUP_SIZE_BYTES = 64L << 20;
-
-  /** An estimate of the objects of a column without values, which dominate in small partitions. */
-  private static final int COLUMN_OVERHEAD_BYTES = 1024;
 
   private final ParquetSchema schema;
-  private final List<ColumnWriter> columns;
+
   private final List<ColumnStatistics> statistics;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<ByteBuffer> buffers = new ArrayList<>(List.of(ByteBuffer.wrap(MAGIC)));
   private long offset = MAGIC.length;
   private long rowCount;
-  private int pendingRowCount;
-  private long estimatedSizeBytes;
-  private long retainedBytes;
 
-  ParquetFileWriter(ParquetSchema schema, PageScratch scratch, boolean hasDeltaEncodings) {
-
+  private ParquetFileBuilder(ParquetSchema schema) {
     this.schema = schema;
-    columns =
-        schema.getLeaves().stream()
-            .map(leaf -> new ColumnWriter(leaf, scratch, hasDeltaEncodings))
-            .toList();
     statistics = schema.getLeaves().stream().map(ColumnStatistics::new).toList();
   }
 
-  long getRetainedBytes() {
-    return retainedBytes;
+  static EncodedFile buildFile(
+      ParquetSchema schema, List<@Nullable ByteBuffer> partition, List<EncodedRowGroup> rowGroups) {
+    ParquetFileBuilder builder = new ParquetFileBuilder(schema);
+    rowGroups.forEach(builder::addRowGroup);
+    return builder.finishFile(partition);
   }
 
-  void writeRows(List<FieldReader> readers, Entries rows) {
-    FieldReader.LeafConsumer consumer =
-        (reader, entries) -> columns.get(reader.getColumn().index()).writeEntries(reader, entries);
-    for (FieldReader reader : readers) {
-      reader.readLeaves(rows, consumer);
-    }
-    pendingRowCount += rows.count();
-    updateSizes();
-    if (pendingRowCount >= ROW_GROUP_ROW_COUNT
-        || estimatedSizeBytes - offset >= ROW_GROUP_SIZE_BYTES) {
-      flushRowGroup();
-    }
-  }
-
-  /**
-   * Returns true if the file has about {@code targetSizeBytes}. Buffered pages are encoded first if
-   * the answer depends on them.
-   */
-  boolean hasReachedSize(long targetSizeBytes) {
-    if (estimatedSizeBytes < targetSizeBytes) {
-      return false;
-    }
-    columns.forEach(ColumnWriter::flushPage);
-    updateSizes();
-    return estimatedSizeBytes >= targetSizeBytes - targetSizeBytes / 8;
-  }
-
-  /** Encodes the buffered values, and frees their buffers. */
-  void releaseBuffers() {
-    columns.forEach(ColumnWriter::releaseBuffers);
-    updateSizes();
-  }
-
-  private void updateSizes() {
-    estimatedSizeBytes = offset;
-    retainedBytes = offset;
-    for (ColumnWriter column : columns) {
-      estimatedSizeBytes += column.estimateSizeBytes();
-      retainedBytes += column.getRetainedBytes() + COLUMN_OVERHEAD_BYTES;
-    }
-  }
-
-  private void flushRowGroup() {
-    RowGroup rowGroup = new RowGroup().setNum_rows(pendingRowCount).setFile_offset(offset);
-    for (int index = 0; index < columns.size(); index++) {
-      ColumnChunk chunk = columns.get(index).finishChunk();
+  private void addRowGroup(EncodedRowGroup encoded) {
+    RowGroup rowGroup = new RowGroup().setNum_rows(encoded.rowCount()).setFile_offset(offset);
+    for (int index = 0; index < statistics.size(); index++) {
+      ColumnChunk chunk = encoded.chunks().get(index);
       ColumnMetaData metadata = chunk.toMetadata(offset);
       rowGroup.addToColumns(new org.apache.parquet.format.ColumnChunk(0).setMeta_data(metadata));
       rowGroup.setTotal_byte_size(
@@ -109,20 +57,17 @@ final class ParquetFileWriter {
       offset += metadata.getTotal_compressed_size();
     }
     rowGroups.add(rowGroup.setTotal_compressed_size(offset - rowGroup.getFile_offset()));
-    rowCount += pendingRowCount;
-    pendingRowCount = 0;
+    rowCount += encoded.rowCount();
   }
 
-  EncodedFile finishFile(List<@Nullable ByteBuffer> partition) {
-    if (pendingRowCount > 0) {
-      flushRowGroup();
-    }
+  private EncodedFile finishFile(List<@Nullable ByteBuffer> partition) {
+
     FileMetaData metadata =
         new FileMetaData(2, schema.getElements(), rowCount, rowGroups)
             .setCreated_by("stagewrite version 0.1.0 (build release)")
             .setColumn_orders(
                 Collections.nCopies(
-                    columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                    statistics.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     try {
       Util.writeFileMetaData(metadata, footer);

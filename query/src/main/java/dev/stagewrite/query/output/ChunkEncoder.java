@@ -1,0 +1,108 @@
+package dev.stagewrite.query.output;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the chunks of a result as Iceberg data files, with one writer for each partition. */
+public final class ChunkEncoder implements AutoCloseable {
+  private static final long MAXIMUM_SLICE_BYTES = 8L << 20;
+
+  private final FileOptions options;
+  private final ParquetSchema schema;
+  private final List<FieldReader> readers;
+  private final Partitioner partitioner;
+  private final PageScratch scratch;
+  private final LongSupplier memoryLimitBytes;
+  private final Consumer<EncodedFile> sink;
+  private final Map<List<@Nullable Object>, PartitionWriter> writers = new LinkedHashMap<>();
+  private Entries rows = Entries.ofRange(0, 0);
+  private long retainedBytes;
+
+  /** Creates an encoder that passes each finished file to {@code sink}. */
+  public ChunkEncoder(
+      FileOptions options,
+      List<DuckDbType.Field> columns,
+      LongSupplier memoryLimitBytes,
+      Consumer<EncodedFile> sink) {
+    this.options = options;
+    this.memoryLimitBytes = memoryLimitBytes;
+    this.sink = sink;
+    schema = new ParquetSchema(options.spec().schema());
+    readers = FieldReader.matchColumns(schema, options.spec().schema().columns(), columns);
+    partitioner = new Partitioner(options.spec(), schema, readers);
+    scratch = PageScratch.acquireScratch();
+  }
+
+  /** Writes a chunk in slices, so that large values overshoot neither a page nor a row group. */
+  public void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
+    long sizeBytes = FieldReader.loadVectors(readers, vectors, rowCount);
+    long sliceCount =
+        1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + options.targetFileSizeBytes() / 12);
+    int sliceLength = (int) Math.max(1, rowCount / sliceCount);
+    for (int firstRow = 0; firstRow < rowCount; firstRow += sliceLength) {
+      int count = Math.min(sliceLength, rowCount - firstRow);
+      if (rows.count() != count || rows.indexes()[0] != firstRow) {
+        rows = Entries.ofRange(firstRow, count);
+      }
+      partitioner.splitRows(rows, this::writeRows);
+      long limitBytes = memoryLimitBytes.getAsLong();
+      if (retainedBytes > limitBytes) {
+        reduceMemory(limitBytes / 8 * 7);
+      }
+    }
+  }
+
+  private void writeRows(List<@Nullable Object> partition, Entries partitionRows) {
+    PartitionWriter writer =
+        writers.computeIfAbsent(
+            partition,
+            key ->
+                new PartitionWriter(
+                    schema, partitioner.serializePartition(key), options, scratch, sink));
+    retainedBytes -= writer.getRetainedBytes();
+    writer.writeRows(readers, partitionRows);
+    retainedBytes += writer.getRetainedBytes();
+  }
+
+  /**
+   * Encodes all buffered values, and then finishes the largest partitions until at most {@code
+   * goalBytes} are retained.
+   */
+  private void reduceMemory(long goalBytes) {
+    writers.values().forEach(PartitionWriter::releaseBuffers);
+    retainedBytes = writers.values().stream().mapToLong(PartitionWriter::getRetainedBytes).sum();
+    List<List<@Nullable Object>> partitions = new ArrayList<>(writers.keySet());
+    partitions.sort(
+        Comparator.comparingLong(
+            partition -> -requireNonNull(writers.get(partition)).getRetainedBytes()));
+    for (int index = 0; retainedBytes > goalBytes; index++) {
+      finishPartition(partitions.get(index));
+    }
+  }
+
+  private void finishPartition(List<@Nullable Object> partition) {
+    PartitionWriter writer = requireNonNull(writers.remove(partition));
+    retainedBytes -= writer.getRetainedBytes();
+    writer.finishFiles();
+  }
+
+  /** Emits the files of all remaining rows. */
+  public void finishFiles() {
+    List.copyOf(writers.keySet()).forEach(this::finishPartition);
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}
