@@ -31,7 +31,7 @@ final class ColumnChunk {
   /** The share of a page's size that each kind of work must save. */
   private static final double MINIMUM_ENTROPY_SAVING = 0.06;
 
-  private static final double MINIMUM_MATCH_SAVING = 0.15;
+  private static final double MINIMUM_MATCH_SAVING = 0.05;
 
   private final LeafColumn column;
   private final PageScratch scratch;
