@@ -100,7 +100,14 @@ final class ExchangeDivider {
                 .flatMapToLong(size -> Arrays.stream(size.producerBytes()))
                 .filter(bytes -> bytes > 0)
                 .count());
-    double batchBytes = (double) Math.max(1, totalBytes) / batchCount;
+    double batchBytes =
+        (double) Math.max(1, totalBytes)
+            / OutputFileSizer.limitBatchCount(
+                sizer.settings(),
+                stage,
+                batchCount,
+                totalBytes,
+                sources.stream().map(sizes).mapToInt(size -> size.producerBytes().length).sum());
     for (Interval parts : divideEvenly(partBytes, batchBytes)) {
       Map<String, ExchangeRange> ranges = new TreeMap<>();
       for (ExchangeSource source : sources) {
@@ -121,7 +128,10 @@ final class ExchangeDivider {
                   source -> requireNonNull(ranges.get(source.viewName())).sizeBytes()));
       int splitCount =
           countParts(parts, requireNonNull(ranges.get(largest.viewName())).sizeBytes(), batchBytes);
-      if (splitCount > 1 && canSplitPartition(largest, sources)) {
+      if (!canSplitPartition(largest, sources)) {
+        splitCount = Math.min(splitCount, OutputFileSizer.countWriters(stage, parts.sizeBytes()));
+      }
+      if (splitCount > 1) {
         splitPartition(largest, ranges, splitCount);
       } else {
         batches.add(new BatchDescription(Map.of(), ranges));

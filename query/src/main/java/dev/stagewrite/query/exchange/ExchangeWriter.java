@@ -2,6 +2,7 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockWriter;
@@ -11,6 +12,7 @@ import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.RangePartitioning;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class ExchangeWriter implements AutoCloseable {
   private final boolean isOrdered;
   private final long bufferBytes;
   private final ExchangeSpool spool;
+  private BlockWriter.KeyReader keyReader = BlockWriter.KeyReader.HASHES;
   private @Nullable BlockWriter blocks;
 
   /** Creates a writer that uses about {@code heapLimitBytes} of the heap, and files beyond that. */
@@ -60,10 +63,15 @@ public final class ExchangeWriter implements AutoCloseable {
 
   /** Returns the query that {@link #writeRows} needs for the rows of {@code sql}. */
   public static String formatQuery(ExchangeSink sink, String sql) {
+    RangePartitioning ranges = sink.ranges();
     String rowsSql = formatConversion(sink, sql);
     return sink.keyColumns().isEmpty()
         ? rowsSql
-        : "SELECT *, " + formatHash(sink) + " FROM (" + rowsSql + ")";
+        : "SELECT *, "
+            + (ranges == null ? formatHash(sink) : ranges.keySql())
+            + " FROM ("
+            + rowsSql
+            + ")";
   }
 
   /**
@@ -81,6 +89,16 @@ public final class ExchangeWriter implements AutoCloseable {
         .formatted(formatHash(sink), range.partCount(), range.firstPart(), range.endPart() - 1);
   }
 
+  /** Reads the bounds of a sink that has ranges. The stage's views must exist in {@code engine}. */
+  public void loadRanges(Engine engine) {
+    RangePartitioning ranges = sink.ranges();
+    if (ranges != null) {
+      keyReader =
+          new RangeRouter(
+              engine.query(ranges.quantilesSql(), row -> row.getString(1)), sink.partitionCount());
+    }
+  }
+
   /**
    * Runs {@code query} and encodes the rows that pass {@code keyFilter}, after those of earlier
    * calls.
@@ -90,6 +108,7 @@ public final class ExchangeWriter implements AutoCloseable {
       blocks =
           new BlockWriter(rowType, sink.partitionCount(), bufferBytes, isOrdered, spool::addRun);
     }
+    blocks.setKeyReader(keyReader);
     blocks.writeRows(query, keyFilter);
   }
 

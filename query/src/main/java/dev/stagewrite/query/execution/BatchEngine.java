@@ -1,5 +1,6 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.query.engine.BucketFunctions;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
@@ -28,6 +29,7 @@ final class BatchEngine implements AutoCloseable {
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
   private String optimizerSettings = "";
   private @Nullable ScanFunction scanFunction;
+  private boolean hasBucketFunctions;
   private @Nullable Preparation preparation;
   private @Nullable ResultStream query;
 
@@ -83,6 +85,10 @@ final class BatchEngine implements AutoCloseable {
       }
       if (!next.statements().isEmpty()) {
         engine.execute(String.join("; ", next.statements()));
+      }
+      if (!hasBucketFunctions && BucketFunctions.isUsedBy(next.sql())) {
+        BucketFunctions.registerFunctions(engine);
+        hasBucketFunctions = true;
       }
       query = new ResultStream(engine, next.sql());
       preparation = next;

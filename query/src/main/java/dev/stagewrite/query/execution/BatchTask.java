@@ -5,6 +5,7 @@ import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.StageDecision;
 import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ record BatchTask(
 
   /** Returns whether the batch can run in several passes, each over a part of its key hashes. */
   boolean isDivisible() {
+    if (getStage().sink() instanceof TableSink sink
+        && sink.arrangement() != TableSink.Arrangement.QUERY_KEYS) {
+      return false;
+    }
     return getStage().listExchanges(ReadMode.PARTITIONED).stream()
         .anyMatch(source -> description.ranges().containsKey(source.viewName()));
   }

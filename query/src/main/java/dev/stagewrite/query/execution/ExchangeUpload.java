@@ -15,6 +15,7 @@ import dev.stagewrite.query.exchange.LocationHint;
 import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
+import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.Optional;
@@ -55,8 +56,9 @@ final class ExchangeUpload implements BatchSink {
       file = ParquetExchange.writeRows(query.getEngine().getEngine(), sink, sql);
     } else {
       RowType rowType = query.getEngine().getRowType(sink);
-      writer.writeRows(
-          query.prepareQuery(ExchangeWriter.formatQuery(sink, sql)), rowType, keyFilter);
+      ResultStream rows = query.prepareQuery(ExchangeWriter.formatQuery(sink, sql));
+      writer.loadRanges(query.getEngine().getEngine());
+      writer.writeRows(rows, rowType, keyFilter);
     }
   }
 

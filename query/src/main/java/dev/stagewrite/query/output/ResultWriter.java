@@ -1,6 +1,5 @@
 package dev.stagewrite.query.output;
 
-
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;

@@ -41,10 +41,26 @@ public final class BlockWriter implements AutoCloseable {
   private int[] partitions = new int[0];
   private int[] sortedRows = new int[0];
   private long[] rowHashes = new long[0];
+  private KeyReader keyReader = KeyReader.HASHES;
   private int bufferedCount;
   private long rowCount;
   private long decodedBytes;
   private long digest;
+
+  /** Reads the vector that follows a chunk's columns. */
+  @FunctionalInterface
+  public interface KeyReader {
+    /** Reads a vector of hashes. */
+    KeyReader HASHES =
+        (vector, rowCount, positions) ->
+            NativeFunction.VECTOR_GET_DATA
+                .callForBuffer(vector, 8L * rowCount)
+                .asLongBuffer()
+                .get(positions, 0, rowCount);
+
+    /** Stores a UBIGINT for each row, whose range is divided evenly among the partitions. */
+    void readPositions(ByteBuffer vector, int rowCount, long[] positions);
+  }
 
   /**
    * Blocks in partition order.
@@ -57,8 +73,7 @@ public final class BlockWriter implements AutoCloseable {
 
   /**
    * Creates a writer. If {@code partitionCount} is above 1 or rows are filtered, each chunk has one
-   * more column than {@code rowType}: a UBIGINT, whose range is divided evenly among the
-   * partitions.
+   * more column than {@code rowType}: its keys, for the {@link KeyReader}.
    */
   public BlockWriter(
       RowType rowType,
@@ -72,6 +87,10 @@ public final class BlockWriter implements AutoCloseable {
     this.bufferLimitBytes = bufferLimitBytes;
     this.isDigestOrdered = isDigestOrdered;
     this.consumer = consumer;
+  }
+
+  public void setKeyReader(KeyReader reader) {
+    keyReader = reader;
   }
 
   /** Runs {@code query}, and passes the rows whose hash is in {@code keyFilter} to the consumer. */
@@ -96,10 +115,7 @@ public final class BlockWriter implements AutoCloseable {
       return;
     }
     if (partitionCount > 1 || keyFilter != null) {
-      NativeFunction.VECTOR_GET_DATA
-          .callForBuffer(vectors.apply(columns.size()), 8L * size)
-          .asLongBuffer()
-          .get(keyHashes, 0, size);
+      keyReader.readPositions(vectors.apply(columns.size()), size, keyHashes);
     }
     int selectedCount = 0;
     for (int row = 0; row < size; row++) {
