@@ -17,6 +17,7 @@ import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** One running node of the store: the S3 API on top of the replicated key-value store. */
@@ -84,11 +85,22 @@ public final class StoreNode implements AutoCloseable {
     S3ServerOptions.TlsFiles tls = options.tls();
     String authority = variables.getOrDefault("STAGEWRITE_TLS_CA", "");
     return new PeerSecurity(
-        options.writerKeys().get(0).secretKey(),
+        findVariable(variables, "STAGEWRITE_PEER_SECRET")
+            .orElse(options.writerKeys().get(0).secretKey()),
+        findVariable(variables, "STAGEWRITE_SECONDARY_PEER_SECRET")
+            .or(
+                () ->
+                    findVariable(variables, "STAGEWRITE_SECONDARY_SECRET_ACCESS_KEY")
+                        .filter(key -> findVariable(variables, "STAGEWRITE_PEER_SECRET").isEmpty()))
+            .orElse(null),
         tls == null
             ? null
             : new PemKeyCertOptions().setCertPath(tls.certificatePath()).setKeyPath(tls.keyPath()),
         authority.isEmpty() ? null : new PemTrustOptions().addCertPath(authority));
+  }
+
+  private static Optional<String> findVariable(Map<String, String> variables, String name) {
+    return Optional.ofNullable(variables.get(name)).filter(value -> !value.isEmpty());
   }
 
   private static PrometheusMeterRegistry createRegistry(KeyValueStore store, Topology topology) {

@@ -1,10 +1,14 @@
 package dev.stagewrite.store.backend;
 
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 
 /** Creates the failures of the storage layer. */
 public final class Failures {
   private static final int INVALID_MESSAGE = 400;
+  private static final int NOT_FOUND = 404;
+  private static final int LOST = 410;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final int UNAVAILABLE = 503;
   private static final int DISK_FULL = 507;
 
@@ -25,19 +29,39 @@ public final class Failures {
     return new StoreException(DISK_FULL, "InsufficientStorage", message);
   }
 
+  /** A permanent failure: the requested bytes are missing or damaged. */
+  public static StoreException createLost(String message) {
+    return new StoreException(LOST, "ObjectLost", message);
+  }
+
+  public static boolean isLost(Throwable failure) {
+    return convertFailure(failure).getStatus() == LOST;
+  }
+
+  /** Returns whether the peer runs a release that lacks the operation. */
+  public static boolean isUnknownOperation(Throwable failure) {
+    return convertFailure(failure).getStatus() == NOT_IMPLEMENTED;
+  }
+
   public static boolean isDiskFull(Throwable failure) {
     return convertFailure(failure).getStatus() == DISK_FULL;
   }
 
   /** Returns {@code failure} if it has a status, and otherwise a 503 with its message. */
   public static StoreException convertFailure(Throwable failure) {
-    if (failure instanceof CompletionException && failure.getCause() != null) {
+    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
+        && failure.getCause() != null) {
       return convertFailure(failure.getCause());
     }
     return failure instanceof StoreException known ? known : createUnavailable(failure.toString());
   }
 
   public static StoreException parseResponse(int status, String message) {
-    return status == DISK_FULL ? createDiskFull(message) : createUnavailable(message);
+    return switch (status) {
+      case DISK_FULL -> createDiskFull(message);
+      case LOST -> createLost(message);
+      case NOT_FOUND -> new StoreException(NOT_IMPLEMENTED, "NotImplemented", message);
+      default -> createUnavailable(message);
+    };
   }
 }

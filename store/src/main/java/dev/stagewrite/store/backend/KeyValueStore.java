@@ -81,11 +81,18 @@ public interface KeyValueStore extends AutoCloseable {
   /**
    * This node's view of the store.
    *
-   * @param ready whether this node has caught up and every group has a reachable leader
+   * @param ready whether this node has caught up, holds every body that a peer can supply, and
+   *     reaches a leader of every group
    * @param groups the groups of which this node holds a replica
    * @param missingBodyCount bodies that this node should hold and has yet to copy
+   * @param problems why the node is not ready
    */
-  record Health(boolean ready, int nodeIndex, List<GroupHealth> groups, long missingBodyCount) {}
+  record Health(
+      boolean ready,
+      int nodeIndex,
+      List<GroupHealth> groups,
+      long missingBodyCount,
+      List<String> problems) {}
 
   /**
    * The state of one replica.
@@ -109,11 +116,11 @@ public interface KeyValueStore extends AutoCloseable {
   Future<Optional<Entry>> getEntry(String key);
 
   /** Starts writing a value of exactly {@code sizeBytes}. */
-  ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy);
+  ValueWriter startWrite(String key, long sizeBytes, WriteHints hints);
 
   /** Starts writing a value that stays in the page cache. */
   default ValueWriter startWrite(String key, long sizeBytes) {
-    return startWrite(key, sizeBytes, CachePolicy.KEEP);
+    return startWrite(key, sizeBytes, WriteHints.DEFAULT);
   }
 
   /** Deletes keys; a missing key counts as deleted. */
@@ -123,7 +130,14 @@ public interface KeyValueStore extends AutoCloseable {
    * Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, in UTF-8
    * byte order. Fewer means the end.
    */
-  Future<List<Entry>> listEntries(String prefix, String startAfter, int limit);
+  default Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+    return listEntries(new Listing(prefix, startAfter, limit, null));
+  }
+
+  /**
+   * Returns the entries of {@code listing} in UTF-8 byte order. Fewer than its limit means the end.
+   */
+  Future<List<Entry>> listEntries(Listing listing);
 
   /**
    * Writes a range of a value to {@code output} and ends it. An {@link HttpServerResponse}, whose

@@ -1,16 +1,19 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +45,14 @@ public final class BodyFiles {
     supportsDirectIo = DirectWriter.isSupported(partialDirectory);
   }
 
+  /** Creates the directories again if they were deleted, and returns whether the bodies were. */
+  boolean restoreDirectories() throws IOException {
+    boolean isDeleted = Files.notExists(directory);
+    DurableFiles.createDirectory(directory);
+    DurableFiles.createDirectory(partialDirectory);
+    return isDeleted;
+  }
+
   boolean supportsDirectIo() {
     return supportsDirectIo;
   }
@@ -62,7 +73,13 @@ public final class BodyFiles {
     if (hasFile(body) && !unreadableBodies.contains(body)) {
       throw new IOException("body " + body.toName() + " is already stored");
     }
-    DurableFiles.movePath(partialFile, getPath(body));
+    try {
+      DurableFiles.movePath(partialFile, getPath(body));
+    } catch (IOException e) {
+      // The file may have its name without being durable.
+      unreadableBodies.add(body);
+      throw e;
+    }
     partialFiles.remove(partialFile);
     unreadableBodies.remove(body);
   }
@@ -85,10 +102,8 @@ public final class BodyFiles {
     return unreadableBodies;
   }
 
-  List<BodyId> listBodies() throws IOException {
-    return DurableFiles.listDirectory(directory).stream()
-        .flatMap(path -> BodyId.parseName(path.getFileName().toString()).stream())
-        .toList();
+  DirectoryStream<Path> openDirectory() throws IOException {
+    return Files.newDirectoryStream(directory);
   }
 
   void deleteBody(BodyId body) throws IOException {
@@ -96,59 +111,58 @@ public final class BodyFiles {
     Files.deleteIfExists(getPath(body));
   }
 
-  /** Verifies a range, which also loads it into the page cache, and returns the open file. */
-  FileChannel openVerified(BodyRange range) throws IOException {
-    return openRange(range, bytes -> {});
-  }
-
   /** Returns the verified content of a range. */
   Buffer readRange(BodyRange range) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(range.length()));
-    openRange(range, content::put).close();
+    openVerified(range, content::put).close();
     return ByteBuffers.wrapBytes(content.flip());
   }
 
-  private FileChannel openRange(BodyRange range, Consumer<ByteBuffer> consumer) throws IOException {
+  /** Passes the verified bytes of a range to {@code consumer}, and returns the open file. */
+  FileChannel openVerified(BodyRange range, Consumer<ByteBuffer> consumer) {
     RangeReader reader = openReader(range, false);
     try {
       while (reader.getRemainder().length() > 0) {
         consumer.accept(readNext(reader, TRANSFER_BUFFER.get()));
       }
       return reader.getChannel();
-    } catch (IOException e) {
+    } catch (RuntimeException e) {
       reader.close();
       throw e;
     }
   }
 
-  /** Opens a range for {@link #readNext}. A failure of either schedules the repair of the copy. */
-  RangeReader openReader(BodyRange range, boolean usesDirectIo) throws IOException {
+  /**
+   * Opens a range for {@link #readNext}. A failure of either schedules the repair of the copy, and
+   * has status 410 if the copy is missing or damaged.
+   */
+  RangeReader openReader(BodyRange range, boolean usesDirectIo) {
     try {
       return new RangeReader(getPath(range.body()), range, usesDirectIo);
     } catch (IOException e) {
-      throw markUnreadable(range.body(), e);
+      throw markUnreadable(range.body(), e, e instanceof NoSuchFileException);
     }
   }
 
-  ByteBuffer readNext(RangeReader reader, ByteBuffer buffer) throws IOException {
+  ByteBuffer readNext(RangeReader reader, ByteBuffer buffer) {
     try {
       return reader.readNext(buffer);
     } catch (IOException e) {
-      throw markUnreadable(reader.getRemainder().body(), e);
+      throw markUnreadable(reader.getRemainder().body(), e, !(e instanceof ClosedChannelException));
     }
   }
 
-  private IOException markUnreadable(BodyId body, IOException cause) {
+  private StoreException markUnreadable(BodyId body, IOException cause, boolean isPermanent) {
     boolean isMissing = cause instanceof NoSuchFileException;
     if (unreadableBodies.add(body) && !isMissing) {
       LOGGER.warn("cannot read {}: {}", getPath(body), cause.getMessage());
     }
-    return new IOException(
+    String message =
         "the copy of body "
             + body.toName()
             + " is "
-            + (isMissing ? "missing" : "unreadable: " + cause.getMessage()),
-        cause);
+            + (isMissing ? "missing" : "unreadable: " + cause.getMessage());
+    return isPermanent ? Failures.createLost(message) : Failures.createUnavailable(message);
   }
 
   private Path getPath(BodyId body) {

@@ -26,4 +26,10 @@ public record BodyRange(BodyId body, long offset, long length) {
     long skipped = Math.min(length, SEGMENT_BYTES);
     return new BodyRange(body, offset + skipped, length - skipped);
   }
+
+  boolean contains(BodyRange other) {
+    return body.equals(other.body)
+        && offset <= other.offset
+        && other.offset + other.length <= offset + length;
+  }
 }

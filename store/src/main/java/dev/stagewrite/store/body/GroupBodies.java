@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
 import dev.stagewrite.store.chunk.ChunkWriter;
 import dev.stagewrite.store.peer.HedgedCaller;
+import dev.stagewrite.store.peer.MessageChecksum;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
@@ -19,13 +21,18 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.streams.WriteStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +48,16 @@ public final class GroupBodies {
 
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long READ_TIMEOUT_MILLIS = 20_000;
+  private static final int MAXIMUM_LOST_SEGMENT_COUNT = 256;
 
   private final BodyEnvironment environment;
   private final int groupIndex;
   private final @Nullable BodyFiles files;
   private final @Nullable HedgedCaller peerCaller;
   private final SlowNodes slowNodes = new SlowNodes();
+
+  /** The latest segments of which no replica had an intact copy. */
+  private final Deque<BodyRange> lostSegments = new ConcurrentLinkedDeque<>();
 
   /** {@code files} is null if this node is no member of the group. */
   public GroupBodies(BodyEnvironment environment, int groupIndex, @Nullable BodyFiles files) {
@@ -60,28 +71,27 @@ public final class GroupBodies {
         peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
   }
 
-  public BodyUpload startUpload(BodyId body, CachePolicy requestedPolicy) {
-    CachePolicy cachePolicy =
-        body.sizeBytes() < BYPASS_MINIMUM_BYTES ? CachePolicy.KEEP : requestedPolicy;
+  public BodyUpload startUpload(BodyId body, WriteHints requestedHints) {
+    WriteHints hints =
+        body.sizeBytes() < BYPASS_MINIMUM_BYTES
+            ? requestedHints.withCachePolicy(CachePolicy.KEEP)
+            : requestedHints;
     Map<Integer, BodySink> sinks = new LinkedHashMap<>();
     for (int member : environment.topology().getMembers(groupIndex)) {
       sinks.put(
           member,
           member == environment.topology().nodeIndex()
-              ? new LocalSink(environment, requireNonNull(files), body, cachePolicy)
-              : new RemoteSink(environment.client(), member, groupIndex, body, cachePolicy));
+              ? new LocalSink(environment, requireNonNull(files), body, hints)
+              : new RemoteSink(environment.client(), member, groupIndex, body, hints));
     }
-    return new BodyUpload(environment, sinks, slowNodes, cachePolicy);
+    return new BodyUpload(environment, sinks, slowNodes, hints.cachePolicy());
   }
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
     BodySink sink =
         new LocalSink(
-            environment,
-            requireNonNull(files),
-            body,
-            CachePolicy.parseHeader(request.getHeader(CachePolicy.HEADER_NAME)));
+            environment, requireNonNull(files), body, WriteHints.parseHeaders(request.headers()));
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
     ChunkWriter chunks =
@@ -122,7 +132,14 @@ public final class GroupBodies {
    * Sends a range of the local copy without copying it, or fails before it has written anything.
    */
   public Future<Void> sendLocalRange(BodyRange range, HttpServerResponse response) {
-    return openLocalRange(range).compose(channel -> sendFile(channel, range, response));
+    // The checksum covers the very bytes that matched the stored checksums.
+    CRC32C checksum = new CRC32C();
+    return openLocalRange(range, checksum::update)
+        .compose(
+            channel -> {
+              MessageChecksum.addHeader(response.headers(), checksum);
+              return sendFile(channel, range, response);
+            });
   }
 
   /**
@@ -132,6 +149,18 @@ public final class GroupBodies {
   public Future<Void> sendRange(BodyRange range, WriteStream<Buffer> output) {
     if (range.length() == 0) {
       return output.end();
+    }
+    // A response that has begun can only be cut off, so the client's retry must fail before it
+    // begins.
+    for (BodyRange lost : lostSegments) {
+      if (range.contains(lost)) {
+        return readSegment(lost)
+            .compose(
+                unused -> {
+                  lostSegments.remove(lost);
+                  return sendRange(range, output);
+                });
+      }
     }
     if (files != null
         && output instanceof HttpServerResponse response
@@ -144,7 +173,7 @@ public final class GroupBodies {
     if (files != null
         && range.length() <= ZERO_COPY_LIMIT_BYTES
         && output instanceof HttpServerResponse response) {
-      return openLocalRange(range)
+      return openLocalRange(range, bytes -> {})
           .compose(
               channel -> sendFile(channel, range, response),
               failure -> sendSegments(range, output));
@@ -152,10 +181,10 @@ public final class GroupBodies {
     return sendSegments(range, output);
   }
 
-  private Future<FileChannel> openLocalRange(BodyRange range) {
+  private Future<FileChannel> openLocalRange(BodyRange range, Consumer<ByteBuffer> consumer) {
     return environment
         .readExecutor()
-        .executeBlocking(() -> requireNonNull(files).openVerified(range), false);
+        .executeBlocking(() -> requireNonNull(files).openVerified(range, consumer), false);
   }
 
   private static Future<Void> sendFile(
@@ -199,10 +228,11 @@ public final class GroupBodies {
   Future<Buffer> readSegment(BodyRange segment) {
     BodyFiles local = files;
     HedgedCaller caller = peerCaller;
-    Future<Buffer> content =
+    Future<Buffer> localContent =
         local == null
-            ? Future.failedFuture("no local copy")
+            ? Future.failedFuture(Failures.createLost("no local copy"))
             : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
+    Future<Buffer> content = localContent;
     if (caller != null) {
       content =
           content.recover(
@@ -219,9 +249,17 @@ public final class GroupBodies {
                                   Codec.encodeBuffer(segment))));
     }
     return content.recover(
-        failure ->
-            Future.failedFuture(
-                Failures.createUnavailable(
-                    "no intact copy of the value is available: " + failure.getMessage())));
+        failure -> {
+          String message = "no intact copy of the value is available: " + failure.getMessage();
+          if (!Failures.isLost(failure) || !Failures.isLost(localContent.cause())) {
+            return Future.failedFuture(Failures.createUnavailable(message));
+          }
+          if (!lostSegments.contains(segment)
+              && lostSegments.offerFirst(segment)
+              && lostSegments.size() > MAXIMUM_LOST_SEGMENT_COUNT) {
+            lostSegments.pollLast();
+          }
+          return Future.failedFuture(Failures.createLost(message));
+        });
   }
 }

@@ -1,7 +1,7 @@
 package dev.stagewrite.store.body;
 
-import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import java.io.IOException;
@@ -18,13 +18,13 @@ final class LocalSink implements BodySink {
   private Future<Void> lastStep;
   private volatile boolean aborted;
 
-  LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body, CachePolicy cachePolicy) {
+  LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body, WriteHints hints) {
     this.environment = environment;
     file =
         environment
             .writeExecutor()
             .executeBlocking(
-                () -> new PartialFile(files, environment.directory(), body, cachePolicy), false);
+                () -> new PartialFile(files, environment.directory(), body, hints), false);
     lastStep = file.mapEmpty();
   }
 

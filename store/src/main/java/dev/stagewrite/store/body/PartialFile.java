@@ -1,8 +1,11 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.state.BodyId;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,16 +29,18 @@ final class PartialFile implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private final boolean usesDirectIo;
+  private final BlockChecksums checksums = new BlockChecksums();
+  private final Buffer receivedTrailer = Buffer.buffer();
   private @Nullable DirectWriter directWriter;
   private long writtenBytes;
   private long syncedBytes;
 
-  PartialFile(BodyFiles files, DataDirectory directory, BodyId body, CachePolicy cachePolicy)
+  PartialFile(BodyFiles files, DataDirectory directory, BodyId body, WriteHints hints)
       throws IOException {
     this.files = files;
     this.body = body;
-    usesDirectIo = cachePolicy == CachePolicy.BYPASS && files.supportsDirectIo();
-    directory.requireSpace(body.sizeBytes());
+    usesDirectIo = hints.cachePolicy() == CachePolicy.BYPASS && files.supportsDirectIo();
+    directory.requireSpace(body.sizeBytes(), hints.usesReserve());
     path = files.reservePartialFile(body);
     try {
       channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -51,6 +56,11 @@ final class PartialFile implements AutoCloseable {
       throw new IOException(
           "received more than " + fileSizeBytes + " bytes of body " + body.toName());
     }
+    int valueBytes =
+        (int) Math.max(0, Math.min(source.remaining(), body.sizeBytes() - writtenBytes));
+    checksums.addData(source.slice(source.position(), valueBytes));
+    receivedTrailer.appendBuffer(
+        ByteBuffers.wrapBytes(source.duplicate().position(source.position() + valueBytes)));
     if (usesDirectIo) {
       if (directWriter == null) {
         directWriter = new DirectWriter(path, System::nanoTime);
@@ -77,6 +87,9 @@ final class PartialFile implements AutoCloseable {
               + BlockChecksums.computeFileSize(body)
               + " bytes of body "
               + body.toName());
+    }
+    if (!checksums.finishTrailer().equals(ByteBuffers.viewBytes(receivedTrailer))) {
+      throw new IOException("body " + body.toName() + " was damaged in transit");
     }
     channel.force(false);
     files.publishFile(path, body);

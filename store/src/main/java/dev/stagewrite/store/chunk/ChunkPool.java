@@ -70,12 +70,10 @@ public final class ChunkPool {
   static void releaseChunkAfter(ByteBuffer chunk, Future<?> writes) {
     IN_FLIGHT_COUNT.incrementAndGet();
     writes.onComplete(
-        result -> {
+        unused -> {
           IN_FLIGHT_COUNT.decrementAndGet();
-          // After a failure, a socket may still refer to the chunk.
-          if (result.succeeded()) {
-            releaseChunk(chunk);
-          }
+          // A write fails only once the connection has discarded its buffer.
+          releaseChunk(chunk);
         });
   }
 
@@ -84,6 +82,11 @@ public final class ChunkPool {
    * which bounds their memory.
    */
   public static int getWindowChunkCount() {
-    return IN_FLIGHT_COUNT.get() < BUDGET_CHUNK_COUNT ? WINDOW_CHUNK_COUNT : 1;
+    return countChunksInFlight() < BUDGET_CHUNK_COUNT ? WINDOW_CHUNK_COUNT : 1;
+  }
+
+  /** Returns the number of chunks that wait for a socket or a disk. */
+  public static int countChunksInFlight() {
+    return IN_FLIGHT_COUNT.get();
   }
 }

@@ -1,8 +1,7 @@
 package dev.stagewrite.store.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.peer.StoreIdentity;
 import dev.stagewrite.store.peer.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,19 +13,23 @@ import java.nio.file.StandardOpenOption;
 
 /** A node's locked data directory. */
 public final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
-  private static final String FORMAT_FILE = "format";
+  /** The part of the reserve that only elections, snapshots and deletes may use. */
+  private static final long MINIMUM_FREE_BYTES = 64L << 20;
+
   private final Path root;
   private final int nodeIndex;
   private final long reservedBytes;
   private final FileChannel lockChannel;
   private final FileStore fileStore;
+  private final FormatFile formatFile;
+  private volatile StoreIdentity identity;
 
   /** Locks and checks {@code root}, or formats it if it holds no store. */
   public DataDirectory(Path root, Topology topology, long reservedBytes) throws IOException {
     this.root = DurableFiles.createDirectory(root.toAbsolutePath());
     this.nodeIndex = topology.nodeIndex();
     this.reservedBytes = reservedBytes;
+    formatFile = new FormatFile(this.root, topology);
     fileStore = Files.getFileStore(root);
     lockChannel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -34,41 +37,25 @@ public final class DataDirectory implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("data directory " + root + " is in use by another process");
       }
-      checkFormat(
-          "stagewrite-store version="
-              + FORMAT_VERSION
-              + " nodeCount="
-              + topology.getNodeCount()
-              + " nodeIndex="
-              + nodeIndex);
+      identity = formatFile.loadIdentity();
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
     }
   }
 
-  private void checkFormat(String expected) throws IOException {
-    Path file = root.resolve(FORMAT_FILE);
-    if (Files.exists(file)) {
-      String actual = new String(Files.readAllBytes(file), UTF_8).strip();
-      if (!actual.equals(expected)) {
-        throw new IOException(
-            "data directory "
-                + root
-                + " has the format '"
-                + actual
-                + "', but this node needs '"
-                + expected
-                + "'");
-      }
-    } else if (Files.exists(root.resolve("groups"))) {
-      throw new IOException(
-          "data directory " + root + " holds data but no '" + FORMAT_FILE + "' file");
-    } else {
-      Path temporary = Files.writeString(root.resolve(FORMAT_FILE + ".partial"), expected + "\n");
-      DurableFiles.syncPath(temporary);
-      DurableFiles.movePath(temporary, file);
-    }
+  public StoreIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns whether the store has an id, which implies that no node runs release 0.1.0. */
+  public boolean hasStoreId() {
+    return !identity.secret().isEmpty();
+  }
+
+  public void saveIdentity(StoreIdentity newIdentity) throws IOException {
+    formatFile.saveIdentity(newIdentity);
+    identity = newIdentity;
   }
 
   public Path getRoot() {
@@ -76,7 +63,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public Path getGroupDirectory(int groupIndex) {
-    return root.resolve("groups").resolve(Integer.toString(groupIndex));
+    return formatFile.getGroupDirectory(groupIndex);
   }
 
   /**
@@ -84,8 +71,14 @@ public final class DataDirectory implements AutoCloseable {
    * reads and deletes working.
    */
   public void requireSpace(long sizeBytes) {
+    requireSpace(sizeBytes, false);
+  }
+
+  /** With {@code usesReserve}, the write may take all but the last part of the reserve. */
+  public void requireSpace(long sizeBytes, boolean usesReserve) {
+    long requiredBytes = usesReserve ? Math.min(reservedBytes, MINIMUM_FREE_BYTES) : reservedBytes;
     long freeBytes = getFreeBytes();
-    if (freeBytes - sizeBytes < reservedBytes) {
+    if (freeBytes - sizeBytes < requiredBytes) {
       throw Failures.createDiskFull(
           "the disk of store node "
               + nodeIndex
@@ -94,7 +87,7 @@ public final class DataDirectory implements AutoCloseable {
               + " bytes are free, the write needs "
               + sizeBytes
               + " and "
-              + reservedBytes
+              + requiredBytes
               + " are reserved");
     }
   }

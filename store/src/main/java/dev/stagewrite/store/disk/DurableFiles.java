@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -55,5 +56,16 @@ public final class DurableFiles {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths.toList();
     }
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  public static void writeFile(Path file, String content) throws IOException {
+    Path temporary = file.resolveSibling(file.getFileName() + ".partial");
+    Files.deleteIfExists(temporary);
+    Files.createFile(
+        temporary,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    syncPath(Files.writeString(temporary, content));
+    movePath(temporary, file);
   }
 }

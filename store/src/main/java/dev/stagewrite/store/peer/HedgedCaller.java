@@ -45,7 +45,7 @@ public final class HedgedCaller {
 
   private final class Call<T> {
     private final Promise<T> result = Promise.promise();
-    private final Map<Integer, String> failures = new TreeMap<>();
+    private final Map<Integer, StoreException> failures = new TreeMap<>();
     private final IntFunction<Future<T>> attempt;
     private final boolean repeats;
     private final int firstNode = preferredNode;
@@ -92,7 +92,7 @@ public final class HedgedCaller {
     }
 
     private void handleFailure(int node, StoreException failure) {
-      failures.put(node, "node " + node + ": " + failure.getMessage());
+      failures.put(node, failure);
       if (Failures.isDiskFull(failure)) {
         result.tryFail(failure);
       } else if (repeats) {
@@ -104,11 +104,20 @@ public final class HedgedCaller {
     }
 
     private void failCall() {
-      result.tryFail(
-          Failures.createUnavailable(
-              nodes.stream()
-                  .map(node -> failures.getOrDefault(node, "node " + node + ": no response"))
-                  .collect(Collectors.joining("; "))));
+      String message =
+          nodes.stream()
+              .map(
+                  node ->
+                      "node "
+                          + node
+                          + ": "
+                          + (failures.containsKey(node)
+                              ? failures.get(node).getMessage()
+                              : "no response"))
+              .collect(Collectors.joining("; "));
+      boolean isLost =
+          failures.size() == nodes.size() && failures.values().stream().allMatch(Failures::isLost);
+      result.tryFail(isLost ? Failures.createLost(message) : Failures.createUnavailable(message));
     }
   }
 }

@@ -12,5 +12,12 @@ public enum PeerOperation {
   READ_KEYS,
   WRITE_KEYS,
   READ_BODY,
-  WRITE_BODY
+  WRITE_BODY,
+  GET_IDENTITY,
+  JOIN_STORE;
+
+  /** Returns whether only nodes with the same {@link StoreIdentity} may exchange this call. */
+  boolean needsIdentity() {
+    return this != GET_IDENTITY && this != JOIN_STORE;
+  }
 }

@@ -1,21 +1,20 @@
 package dev.stagewrite.store.peer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkReceiver;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -46,17 +45,15 @@ public final class PeerServer {
   private final PeerSecurity security;
   private final String host;
   private final RequestHandler handler;
-  private final byte[] expectedAuthorization;
+  private final PeerAuthenticator authenticator;
 
-  public PeerServer(Topology topology, PeerSecurity security, String host, RequestHandler handler) {
+  public PeerServer(
+      Topology topology, PeerAuthenticator authenticator, String host, RequestHandler handler) {
     this.topology = topology;
-    this.security = security;
+    this.authenticator = authenticator;
     this.host = host;
     this.handler = handler;
-    expectedAuthorization =
-        security
-            .computeAuthorization(topology.getNodeCount(), topology.nodeIndex())
-            .getBytes(UTF_8);
+    security = authenticator.getSecurity();
   }
 
   /** Serves {@code port} on the calling context. A single node binds nothing. */
@@ -112,11 +109,11 @@ public final class PeerServer {
   private void serveRequest(HttpServerRequest request) {
     String authorization =
         Objects.requireNonNullElse(request.getHeader(HttpHeaders.AUTHORIZATION), "");
-    if (!MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(UTF_8))) {
+    if (!authenticator.hasValidToken(authorization)) {
       refuseRequest(
           request,
           403,
-          "peer authentication failed: all nodes need the same AWS_SECRET_ACCESS_KEY, the same order of --peers and the same protocol version");
+          "peer authentication failed: all nodes need the same STAGEWRITE_PEER_SECRET (by default AWS_SECRET_ACCESS_KEY), the same order of --peers and the same protocol version");
       return;
     }
     Matcher path = PATH_PATTERN.matcher(String.valueOf(request.path()));
@@ -126,12 +123,38 @@ public final class PeerServer {
       return;
     }
     PeerOperation operation = PeerOperation.valueOf(path.group(1));
+    try {
+      if (operation.needsIdentity()) {
+        authenticator.requireSameStore(authorization);
+      }
+    } catch (StoreException e) {
+      refuseRequest(request, e.getStatus(), String.valueOf(e.getMessage()));
+      return;
+    }
     if (operation == PeerOperation.WRITE_BODY || checkMessageSize(request)) {
       Future.succeededFuture(Integer.parseInt(path.group(2)))
           .compose(
               groupIndex -> handler.handleRequest(operation, groupIndex, path.group(3), request))
           .onFailure(failure -> sendFailure(request, Failures.convertFailure(failure)));
     }
+  }
+
+  /** Returns the verified content of {@code request}. */
+  public static Future<Buffer> readMessage(HttpServerRequest request) {
+    return request.body().map(content -> MessageChecksum.verifyContent(request.headers(), content));
+  }
+
+  /** Passes the verified content of {@code request} to {@code call}, and sends its result. */
+  public static Future<Void> serveMessage(
+      HttpServerRequest request, Function<Buffer, Future<Buffer>> call) {
+    return readMessage(request)
+        .compose(call)
+        .compose(
+            reply -> {
+              MessageChecksum.addHeader(
+                  request.response().headers(), MessageChecksum.computeChecksum(reply));
+              return request.response().end(reply);
+            });
   }
 
   /** Returns whether the message may be read into memory, and refuses it otherwise. */

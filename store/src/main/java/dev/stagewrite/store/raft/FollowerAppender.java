@@ -173,6 +173,7 @@ final class FollowerAppender extends LogAppenderBase {
     AtomicInteger transferCount = getStateMachine().getOutgoingTransferCount();
     transferCount.incrementAndGet();
     try {
+      getStateMachine().verifySnapshot(snapshot);
       for (InstallSnapshotRequestProto request :
           newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
         getFollower().updateLastRpcSendTime(false);

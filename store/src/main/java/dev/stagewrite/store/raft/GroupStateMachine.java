@@ -75,7 +75,9 @@ final class GroupStateMachine extends BaseStateMachine {
               state =
                   new GroupState(
                       new Database(
-                          databaseDirectory, snapshots.loadLatestSnapshot(), this::reportFailure));
+                          databaseDirectory,
+                          snapshots.loadVerifiedSnapshot(),
+                          this::reportFailure));
               SnapshotInfo snapshot = snapshots.getLatestSnapshot();
               if (snapshot != null) {
                 setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -116,11 +118,29 @@ final class GroupStateMachine extends BaseStateMachine {
     TermIndex applied = getLastAppliedTermIndex();
     try {
       snapshots.writeSnapshot(getState().database(), applied);
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
+      reportFailure(e);
       // Any other exception would close the division.
       throw new IOException("cannot write the snapshot at " + applied + ": " + e.getMessage(), e);
     }
     return applied.getIndex();
+  }
+
+  /**
+   * Throws if {@code snapshot} is unreadable, and fails the replica unless it was just replaced.
+   */
+  void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+    try {
+      snapshots.verifySnapshot(snapshot);
+    } catch (IOException e) {
+      SnapshotInfo latest = snapshots.getLatestSnapshot();
+      if (latest != null
+          && latest.getIndex() == snapshot.getIndex()
+          && getLifeCycleState() == LifeCycle.State.RUNNING) {
+        reportFailure(e);
+      }
+      throw e;
+    }
   }
 
   @Override

@@ -94,6 +94,7 @@ public final class RaftMember implements AutoCloseable {
     }
     VoteFile.resetIfEmpty(currentDirectory);
     // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
+    UnsyncedSegments.rewriteSegments(currentDirectory);
     DurableFiles.syncTree(logDirectory);
     server =
         RaftServer.newBuilder()
@@ -254,6 +255,15 @@ public final class RaftMember implements AutoCloseable {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftTransport::toNodeIndex);
   }
 
+  /** Returns the other member that leads, if its heartbeats arrive. */
+  public Optional<Integer> findActiveLeader() {
+    return findLeader()
+        .filter(
+            leader ->
+                !isLeader()
+                    && timer.getElapsedMillis() < ElectionTrigger.ELECTION_TIMEOUT_MILLIS / 2);
+  }
+
   GroupHealth getHealth() {
     DivisionInfo info = division.getInfo();
     long[] nextIndexes = info.getFollowerNextIndices();
@@ -348,6 +358,15 @@ public final class RaftMember implements AutoCloseable {
               SNAPSHOT_TIMEOUT_MILLIS,
               1));
     }
+  }
+
+  /** Reads the snapshot and the database. Damage fails the replica, which is then replaced. */
+  public void scrubStorage() throws IOException {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    if (snapshot != null) {
+      stateMachine.verifySnapshot(snapshot);
+    }
+    getState().database().verifyChecksums();
   }
 
   /** Throws if the log or the database has failed. */

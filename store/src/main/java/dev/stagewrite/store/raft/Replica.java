@@ -28,7 +28,7 @@ public final class Replica implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
   private static final long MAXIMUM_REOPEN_DELAY_MILLIS = 3_600_000;
-  private static final long REOPEN_FREE_BYTES = 4 << 20;
+  private static final long REOPEN_FREE_BYTES = 16 << 20;
   private static final int POLLS_PER_REPORT = toPollCount(10_000);
 
   private final ReplicaEnvironment environment;
@@ -41,6 +41,7 @@ public final class Replica implements AutoCloseable {
   private final LeaderDiskMonitor diskMonitor;
   private final Thread thread;
   private volatile @Nullable RaftMember member;
+  private volatile String unreachableMembers = "{}";
   private volatile String closedReason = "it is starting";
 
   public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener) {
@@ -79,6 +80,17 @@ public final class Replica implements AutoCloseable {
   /** Returns whether this replica, if it leads with a full disk, may yet pass leadership on. */
   public boolean canTransferLeadership() {
     return diskMonitor.canTransferLeadership();
+  }
+
+  /** Returns why this replica has not caught up. */
+  public Optional<String> findProblem() {
+    RaftMember current = member;
+    if (current == null) {
+      return Optional.of("the replica is not open: " + closedReason);
+    }
+    return current.isCaughtUp()
+        ? Optional.empty()
+        : Optional.of("the replica is recovering; unreachable members: " + unreachableMembers);
   }
 
   public GroupHealth getHealth() {
@@ -160,6 +172,7 @@ public final class Replica implements AutoCloseable {
       current.checkStorage();
       Map<Integer, ReplicaStatus> statuses = poller.pollStatuses(true);
       statuses.forEach(gate::recordStatus);
+      unreachableMembers = poller.getFailures().toString();
       OptionalLong fenceTerm = gate.findFenceTerm();
       ReplicaStatus own = current.getStatus();
       if (!gate.isFenced() && fenceTerm.isPresent()) {

@@ -33,6 +33,10 @@ final class SegmentDirectorySync implements AutoCloseable {
     if (synced != null && isUnchanged(synced)) {
       return false;
     }
+    if (synced != null) {
+      // Ratis ignores a failed fsync when it closes a segment. Linux reports it to each descriptor.
+      synced.channel().force(false);
+    }
     close();
     DurableFiles.syncPath(directory);
     for (Path path : DurableFiles.listDirectory(directory)) {

@@ -26,6 +26,10 @@ final class SnapshotStorage implements StateMachineStorage {
   private final Path directory;
   private final Path transferDirectory;
   private volatile @Nullable SnapshotInfo latest;
+
+  /** The last snapshot whose table files have the same names as those of the database. */
+  private volatile @Nullable Path databaseBase;
+
   private String transferId = "";
   private int nextChunkIndex;
 
@@ -36,7 +40,7 @@ final class SnapshotStorage implements StateMachineStorage {
 
   @Override
   public void init(RaftStorage storage) throws IOException {
-    DurableFiles.createDirectory(directory);
+    DurableFiles.syncPath(DurableFiles.createDirectory(directory));
     deleteTransfers();
   }
 
@@ -82,12 +86,33 @@ final class SnapshotStorage implements StateMachineStorage {
     return newest;
   }
 
+  /** Verifies the newest snapshot on disk, from which the database is then opened. */
+  @Nullable Path loadVerifiedSnapshot() throws IOException {
+    Path snapshot = loadLatestSnapshot();
+    if (snapshot != null) {
+      SnapshotChecksums.verifyFiles(snapshot);
+    }
+    databaseBase = snapshot;
+    return snapshot;
+  }
+
+  /** Reads every file of {@code snapshot}, and throws if one is damaged. */
+  void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+    Path path = getPath(snapshot.getTermIndex());
+    SnapshotChecksums.verifyFiles(path);
+    // A table file may have been damaged before its checksum was recorded.
+    Database.verifyCheckpoint(path, true);
+  }
+
   void writeSnapshot(Database database, TermIndex applied) throws IOException {
     Path target = getPath(applied);
     if (!Files.exists(target)) {
-      // RocksDB writes under a temporary name and renames.
-      database.writeCheckpoint(target);
-      DurableFiles.syncPath(directory);
+      Path temporary = target.resolveSibling(target.getFileName() + ".partial");
+      DurableFiles.deleteTree(temporary);
+      database.writeCheckpoint(temporary);
+      SnapshotChecksums.recordFiles(temporary, databaseBase);
+      DurableFiles.movePath(temporary, target);
+      databaseBase = target;
     }
     loadLatestSnapshot();
   }
@@ -120,8 +145,13 @@ final class SnapshotStorage implements StateMachineStorage {
     nextChunkIndex = chunkIndex + 1;
   }
 
-  /** Makes a received snapshot durable; Ratis deletes the log without doing so. */
+  /** Verifies a received snapshot and makes it durable; Ratis deletes the log without doing so. */
   void syncTransfers() throws IOException {
+    for (Path transfer : DurableFiles.listDirectory(transferDirectory)) {
+      for (Path snapshot : DurableFiles.listDirectory(transfer)) {
+        SnapshotChecksums.verifyFiles(snapshot);
+      }
+    }
     DurableFiles.syncTree(transferDirectory);
   }
 

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -22,6 +23,7 @@ final class Batcher<Q, R> {
   private final Context context;
   private final ToIntFunction<Q> weigher;
   private final int weightLimit;
+  private final BiPredicate<Q, Q> canShareBatch;
   private final Function<List<Q>, Future<List<R>>> sender;
   private final Queue<Pending<Q, R>> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean active = new AtomicBoolean();
@@ -31,10 +33,12 @@ final class Batcher<Q, R> {
       Context context,
       ToIntFunction<Q> weigher,
       int weightLimit,
+      BiPredicate<Q, Q> canShareBatch,
       Function<List<Q>, Future<List<R>>> sender) {
     this.context = context;
     this.weigher = weigher;
     this.weightLimit = weightLimit;
+    this.canShareBatch = canShareBatch;
     this.sender = sender;
   }
 
@@ -55,6 +59,10 @@ final class Batcher<Q, R> {
   private void sendBatch() {
     List<Pending<Q, R>> batch = new ArrayList<>();
     for (int weight = 0; weight < weightLimit && !queue.isEmpty(); ) {
+      if (!batch.isEmpty()
+          && !canShareBatch.test(batch.get(0).request(), queue.element().request())) {
+        break;
+      }
       Pending<Q, R> pending = queue.remove();
       weight += weigher.applyAsInt(pending.request());
       batch.add(pending);

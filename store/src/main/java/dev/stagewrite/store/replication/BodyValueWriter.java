@@ -2,11 +2,11 @@ package dev.stagewrite.store.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.body.BodyUpload;
 import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.state.BodyId;
@@ -24,6 +24,7 @@ final class BodyValueWriter implements KeyValueStore.ValueWriter {
   private final GroupClient group;
   private final String key;
   private final long sizeBytes;
+  private final WriteHints hints;
   private final Future<BodyId> body;
 
   /** Completes when every earlier call has been passed to the upload. */
@@ -33,12 +34,13 @@ final class BodyValueWriter implements KeyValueStore.ValueWriter {
   private boolean ended;
 
   BodyValueWriter(
-      GroupClient group, GroupBodies bodies, String key, long sizeBytes, CachePolicy cachePolicy) {
+      GroupClient group, GroupBodies bodies, String key, long sizeBytes, WriteHints hints) {
+    this.hints = hints;
     this.group = group;
     this.key = key;
     this.sizeBytes = sizeBytes;
     body = group.allocateBody(sizeBytes);
-    upload = body.map(allocated -> bodies.startUpload(allocated, cachePolicy));
+    upload = body.map(allocated -> bodies.startUpload(allocated, hints));
   }
 
   @Override
@@ -80,7 +82,8 @@ final class BodyValueWriter implements KeyValueStore.ValueWriter {
                             System.currentTimeMillis(),
                             attributes,
                             body.result().toName().getBytes(UTF_8)),
-                        condition)))
+                        condition),
+                    hints.usesReserve()))
         .andThen(unused -> body.onSuccess(group::releaseBody));
   }
 

@@ -1,8 +1,11 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.peer.CallOption;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,10 @@ final class GroupClient {
   /** Limits a node's idle probes, which would otherwise grow with the number of groups. */
   private static final int GROUPS_PER_PROBE_INTERVAL = 8;
 
+  private record Write(List<Mutation> mutations, boolean usesReserve) {}
+
+  private static final Write EMPTY_WRITE = new Write(List.of(), true);
+
   private final Context context;
   private final int nodeIndex;
   private final @Nullable LocalGroup localGroup;
@@ -44,10 +52,13 @@ final class GroupClient {
   private final Batcher<String, StoredValue> reads;
 
   /** An empty request only causes a batch to be sent. */
-  private final Batcher<List<Mutation>, List<Outcome>> writes;
+  private final Batcher<Write, List<Outcome>> writes;
 
   private final int intervalsPerIdleProbe;
   private long probeIntervalIndex;
+
+  /** While set, writes that may use the reserve share no batch with writes that may not. */
+  private volatile boolean isDiskFull;
 
   GroupClient(
       Context context,
@@ -65,12 +76,17 @@ final class GroupClient {
     session = new WriterSession(nodeIndex, leader);
     reads =
         new Batcher<>(
-            context, key -> 1, ReadRequest.MAXIMUM_KEY_COUNT, keys -> sendRead(keys, null));
+            context,
+            key -> 1,
+            ReadRequest.MAXIMUM_KEY_COUNT,
+            (first, next) -> true,
+            keys -> sendRead(keys, null));
     writes =
         new Batcher<>(
             context,
-            mutations -> mutations.stream().mapToInt(GroupClient::estimateSize).sum(),
+            write -> write.mutations().stream().mapToInt(GroupClient::estimateSize).sum(),
             WRITE_BATCH_BYTE_LIMIT,
+            (first, next) -> !isDiskFull || first.usesReserve() == next.usesReserve(),
             this::sendWrites);
   }
 
@@ -90,7 +106,7 @@ final class GroupClient {
 
   private Future<?> sendProbe() {
     if (session.needsUpdate()) {
-      return writes.submitRequest(List.of());
+      return writes.submitRequest(EMPTY_WRITE);
     }
     return leader.hasOutage() || ++probeIntervalIndex % intervalsPerIdleProbe == 0
         ? sendRead(List.of(), null)
@@ -105,7 +121,7 @@ final class GroupClient {
     return reads.submitRequest(key).map(StoredValue::decodeEntry);
   }
 
-  Future<List<Entry>> listEntries(ReadRequest.Listing listing) {
+  Future<List<Entry>> listEntries(Listing listing) {
     CompletableFuture<List<StoredValue>> result = new CompletableFuture<>();
     context.runOnContext(
         unused ->
@@ -116,7 +132,7 @@ final class GroupClient {
         .map(values -> values.stream().map(value -> value.decodeEntry().orElseThrow()).toList());
   }
 
-  Future<Outcome> applyMutation(Mutation mutation) {
+  Future<Outcome> applyMutation(Mutation mutation, boolean usesReserve) {
     if (estimateSize(mutation) > MUTATION_BYTE_LIMIT) {
       return Future.failedFuture(
           new StoreException(
@@ -124,11 +140,21 @@ final class GroupClient {
               "MetadataTooLarge",
               "the key and attributes exceed " + MUTATION_BYTE_LIMIT + " bytes"));
     }
-    return writes.submitRequest(List.of(mutation)).map(outcomes -> outcomes.get(0));
+    // The refusal of a batch that it shared with other writes is not final for this write.
+    boolean mayShareBatch = usesReserve && !isDiskFull;
+    return writes
+        .submitRequest(new Write(List.of(mutation), usesReserve))
+        .map(outcomes -> outcomes.get(0))
+        .recover(
+            failure ->
+                Future.failedFuture(
+                    mayShareBatch && Failures.isDiskFull(failure)
+                        ? Failures.createUnavailable(String.valueOf(failure.getMessage()))
+                        : failure));
   }
 
   Future<BodyId> allocateBody(long sizeBytes) {
-    Future<?> opened = isAvailable() ? Future.succeededFuture() : writes.submitRequest(List.of());
+    Future<?> opened = isAvailable() ? Future.succeededFuture() : writes.submitRequest(EMPTY_WRITE);
     return opened.map(unused -> session.allocateBody(sizeBytes));
   }
 
@@ -136,25 +162,36 @@ final class GroupClient {
     session.releaseBody(body);
   }
 
-  private Future<List<StoredValue>> sendRead(
-      List<String> keys, ReadRequest.@Nullable Listing listing) {
+  private Future<List<StoredValue>> sendRead(List<String> keys, @Nullable Listing listing) {
     Long term = localGroup == null ? null : localGroup.findTerm();
     return leader
         .callLeader(
             PeerOperation.READ_KEYS,
             new ReadRequest(nodeIndex, term, keys, listing),
+            Set.of(),
             ReadRequest.Response.class)
         .map(ReadRequest.Response::values);
   }
 
-  private Future<List<List<Outcome>>> sendWrites(List<List<Mutation>> requests) {
+  private Future<List<List<Outcome>>> sendWrites(List<Write> requests) {
+    boolean usesReserve = requests.stream().allMatch(Write::usesReserve);
     return session
-        .commitMutations(requests.stream().flatMap(List::stream).toList())
+        .commitMutations(
+            requests.stream().flatMap(write -> write.mutations().stream()).toList(),
+            usesReserve ? Set.of(CallOption.USE_RESERVE) : Set.of())
+        .andThen(
+            result -> {
+              if (result.failed() ? Failures.isDiskFull(result.cause()) : !usesReserve) {
+                isDiskFull = result.failed();
+              }
+            })
         .map(
             outcomes -> {
               Iterator<Outcome> iterator = outcomes.iterator();
               return requests.stream()
-                  .map(request -> request.stream().map(mutation -> iterator.next()).toList())
+                  .map(
+                      request ->
+                          request.mutations().stream().map(mutation -> iterator.next()).toList())
                   .toList();
             });
   }

@@ -15,9 +15,11 @@ final class InlineValueWriter implements KeyValueStore.ValueWriter {
   private final GroupClient group;
   private final String key;
   private final int sizeBytes;
+  private final boolean usesReserve;
   private final Buffer value;
 
-  InlineValueWriter(GroupClient group, String key, int sizeBytes) {
+  InlineValueWriter(GroupClient group, String key, int sizeBytes, boolean usesReserve) {
+    this.usesReserve = usesReserve;
     this.group = group;
     this.key = key;
     this.sizeBytes = sizeBytes;
@@ -44,12 +46,14 @@ final class InlineValueWriter implements KeyValueStore.ValueWriter {
     if (value.length() != sizeBytes) {
       return failWithWrongSize(value.length(), sizeBytes);
     }
+    // Replacing a small value takes no lasting space.
     return group.applyMutation(
         new Mutation(
             key,
             new Entry(
                 key, sizeBytes, etag, System.currentTimeMillis(), attributes, value.getBytes()),
-            condition));
+            condition),
+        usesReserve || condition.requiredEtag() != null);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.peer.CallOption;
 import dev.stagewrite.store.peer.HedgedCaller;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
@@ -11,6 +12,9 @@ import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +28,24 @@ final class LeaderCaller {
   /** Applies while the group is known to be unavailable, so that clients fail over quickly. */
   private static final long OUTAGE_TIMEOUT_MILLIS = 1500;
 
+  /** After this time without an answer, followers are asked to pass the request to their leader. */
+  private static final long RELAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long later calls use a relay at once, before one tries the direct link again. */
+  private static final long RELAY_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long DIRECT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record Reply(Buffer content, boolean mayBeRelayed) {}
+
   private final int groupIndex;
   private final int nodeIndex;
   private final PeerClient client;
   private final @Nullable LocalGroup localGroup;
   private final HedgedCaller caller;
   private volatile boolean outage;
+  private boolean usesRelay;
+  private long relayStartedAtNanos;
 
   LeaderCaller(
       Vertx vertx,
@@ -44,15 +60,36 @@ final class LeaderCaller {
     caller = new HedgedCaller(vertx, topology.getMembers(groupIndex), HEDGE_DELAY_MILLIS);
   }
 
-  <T> Future<T> callLeader(PeerOperation operation, Object request, Class<T> responseType) {
+  <T> Future<T> callLeader(
+      PeerOperation operation, Object request, Set<CallOption> options, Class<T> responseType) {
     Buffer content = Codec.encodeBuffer(request);
+    long startNanos = System.nanoTime();
+    boolean isRelayRecent = usesRelay && startNanos - relayStartedAtNanos < RELAY_DURATION_NANOS;
+    long relayDelayNanos = usesRelay ? DIRECT_RETRY_NANOS : RELAY_DELAY_NANOS;
     return caller
         .callRepeatedly(
             outage ? OUTAGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS,
-            member ->
-                member == nodeIndex
-                    ? requireNonNull(localGroup).serveCall(operation, content)
-                    : client.callPeer(member, operation, groupIndex, content))
+            member -> {
+              boolean allowsRelay =
+                  member != nodeIndex
+                      && (isRelayRecent || System.nanoTime() - startNanos >= relayDelayNanos);
+              Set<CallOption> memberOptions = new HashSet<>(options);
+              if (allowsRelay) {
+                memberOptions.add(CallOption.RELAY);
+              }
+              return (member == nodeIndex
+                      ? requireNonNull(localGroup).serveCall(operation, content, memberOptions)
+                      : client.callPeer(member, operation, groupIndex, content, memberOptions))
+                  .map(reply -> new Reply(reply, allowsRelay));
+            })
+        .map(
+            reply -> {
+              usesRelay = reply.mayBeRelayed();
+              if (!isRelayRecent) {
+                relayStartedAtNanos = System.nanoTime();
+              }
+              return reply.content();
+            })
         .transform(
             response -> {
               outage = response.failed() && !Failures.isDiskFull(response.cause());

@@ -3,15 +3,18 @@ package dev.stagewrite.store.replication;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
+import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyFiles;
 import dev.stagewrite.store.body.BodyMaintenance;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.peer.CallOption;
 import dev.stagewrite.store.peer.HedgedCaller;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
+import dev.stagewrite.store.peer.PeerServer;
 import dev.stagewrite.store.raft.RaftMember;
 import dev.stagewrite.store.raft.Replica;
 import dev.stagewrite.store.raft.ReplicaEnvironment;
@@ -23,15 +26,20 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A group of which this node is a member. Serves the calls of this node and of its peers. */
 final class LocalGroup implements AutoCloseable {
   private static final long CONFIRMATION_HEDGE_DELAY_MILLIS = 20;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 2000;
+  private static final long RELAY_TIMEOUT_MILLIS = 1000;
   private final BodyEnvironment environment;
   private final int groupIndex;
   private final PeerClient client;
@@ -65,7 +73,8 @@ final class LocalGroup implements AutoCloseable {
   void startGroup() {
     replica.startReplica();
     maintenance.startMaintenance(
-        () -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState));
+        () -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState),
+        state -> replica.requireMember().scrubStorage());
   }
 
   Future<Void> serveRequest(PeerOperation operation, String argument, HttpServerRequest request) {
@@ -75,18 +84,16 @@ final class LocalGroup implements AutoCloseable {
               .receiveFile(parseBodyId(argument), request)
               .compose(unused -> request.response().end());
       case READ_BODY ->
-          request
-              .body()
+          PeerServer.readMessage(request)
               .compose(
                   content ->
                       bodies.sendLocalRange(
                           Codec.decodeRequest(content.getBytes(), BodyRange.class),
                           request.response()));
       default ->
-          request
-              .body()
-              .compose(content -> serveCall(operation, content))
-              .compose(request.response()::end);
+          PeerServer.serveMessage(
+              request,
+              content -> serveCall(operation, content, CallOption.parseHeaders(request.headers())));
     };
   }
 
@@ -99,7 +106,19 @@ final class LocalGroup implements AutoCloseable {
    * Serves an operation whose request and response fit in memory. Completes on the calling context,
    * or throws.
    */
-  Future<Buffer> serveCall(PeerOperation operation, Buffer content) {
+  Future<Buffer> serveCall(PeerOperation operation, Buffer content, Set<CallOption> options) {
+    Optional<Integer> relayTarget =
+        options.contains(CallOption.RELAY)
+            ? replica.requireMember().findActiveLeader()
+            : Optional.empty();
+    if (relayTarget.isPresent()) {
+      Set<CallOption> remainingOptions = EnumSet.copyOf(options);
+      remainingOptions.remove(CallOption.RELAY);
+      return environment
+          .client()
+          .callPeer(relayTarget.get(), operation, groupIndex, content, remainingOptions)
+          .timeout(RELAY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
     Context context = Vertx.currentContext();
     return switch (operation) {
       case GET_TERM ->
@@ -116,7 +135,9 @@ final class LocalGroup implements AutoCloseable {
               false);
       case READ_KEYS -> readKeys(Codec.decodeRequest(content.getBytes(), ReadRequest.class));
       case WRITE_KEYS ->
-          Future.fromCompletionStage(writeKeys(content.getBytes()), context).map(Buffer::buffer);
+          Future.fromCompletionStage(
+                  writeKeys(content.getBytes(), options.contains(CallOption.USE_RESERVE)), context)
+              .map(Buffer::buffer);
       default ->
           Future.fromCompletionStage(
                   replica.requireMember().receiveMessage(operation, content.getBytes()), context)
@@ -124,16 +145,16 @@ final class LocalGroup implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<byte[]> writeKeys(byte[] content) {
+  private CompletableFuture<byte[]> writeKeys(byte[] content, boolean usesReserve) {
     RaftMember member = replica.requireMember();
     member.requireLeaderTerm();
     // A committed entry that cannot be applied would stop every replica for ever.
     MutationBatch batch = Codec.decodeRequest(content, MutationBatch.class);
     batch.requireValid();
     try {
-      environment.directory().requireSpace(0);
+      environment.directory().requireSpace(0, usesReserve);
     } catch (StoreException e) {
-      // Deletes may use the reserve.
+      // Deletes may use all of the reserve.
       if (batch.mutations().stream().anyMatch(mutation -> mutation.entry() != null)) {
         throw replica.canTransferLeadership()
             ? Failures.createUnavailable(String.valueOf(e.getMessage()))
@@ -152,7 +173,7 @@ final class LocalGroup implements AutoCloseable {
   private Future<Buffer> readKeys(ReadRequest request) {
     RaftMember member = replica.requireMember();
     long term = member.requireLeaderTerm();
-    ReadRequest.Listing listing = request.listing();
+    Listing listing = request.listing();
     return confirmTerm(request, term)
         .compose(
             unused ->
@@ -160,13 +181,7 @@ final class LocalGroup implements AutoCloseable {
                     ? Future.succeededFuture(member.getState().readValues(request.keys()))
                     : environment
                         .readExecutor()
-                        .executeBlocking(
-                            () ->
-                                member
-                                    .getState()
-                                    .listValues(
-                                        listing.prefix(), listing.startAfter(), listing.limit()),
-                            false))
+                        .executeBlocking(() -> member.getState().listValues(listing), false))
         .map(
             values -> {
               // As a follower, this replica could expose a write that the new leader has yet to
@@ -213,9 +228,12 @@ final class LocalGroup implements AutoCloseable {
     return replica.getHealth();
   }
 
-  boolean isReady() {
-    return replica.findMember().filter(RaftMember::isCaughtUp).isPresent()
-        && maintenance.isInitialRepairDone();
+  /** Returns why this node's replica is not ready. */
+  Optional<String> findProblem() {
+    return replica
+        .findProblem()
+        .or(maintenance::findProblem)
+        .map(problem -> "group " + groupIndex + ": " + problem);
   }
 
   long countMissingBodies() {

@@ -3,39 +3,47 @@ package dev.stagewrite.store.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.Listing;
 import io.vertx.core.Future;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Merges the sorted entries that all groups hold below one prefix. */
-record MergedListing(List<Group> groups, String prefix) {
+record MergedListing(List<Group> groups) {
   private static final Comparator<Entry> KEY_ORDER =
       Comparator.comparing(entry -> entry.key().getBytes(UTF_8), Arrays::compareUnsigned);
 
   /** Lists the entries of one group in key order. */
   @FunctionalInterface
   interface Group {
-    Future<List<Entry>> listEntries(ReadRequest.Listing listing);
+    Future<List<Entry>> listEntries(Listing listing);
   }
 
-  /** Returns the first {@code limit} entries after the key {@code startAfter}. */
-  Future<List<Entry>> listEntries(String startAfter, int limit) {
+  Future<List<Entry>> listEntries(Listing listing) {
     // Keys are hashed, so a group rarely exceeds its mean share by four standard deviations.
-    double meanCount = (double) limit / groups.size();
-    int groupLimit = (int) Math.min(limit, meanCount + 4 * Math.sqrt(meanCount) + 1);
+    double meanCount = (double) listing.limit() / groups.size();
+    return listGroups(listing, (int) (meanCount + 4 * Math.sqrt(meanCount) + 1));
+  }
+
+  private Future<List<Entry>> listGroups(Listing listing, int maximumGroupLimit) {
+    Listing groupListing =
+        listing.withRange(listing.startAfter(), Math.min(listing.limit(), maximumGroupLimit));
     List<Future<List<Entry>>> pages =
-        groups.stream()
-            .map(
-                group -> group.listEntries(new ReadRequest.Listing(prefix, startAfter, groupLimit)))
-            .toList();
+        groups.stream().map(group -> group.listEntries(groupListing)).toList();
     return Future.all(pages)
         .compose(
-            unused -> mergePages(pages.stream().map(Future::result).toList(), groupLimit, limit));
+            unused ->
+                mergePages(
+                    pages.stream().map(Future::result).toList(), groupListing.limit(), listing));
   }
 
-  private Future<List<Entry>> mergePages(List<List<Entry>> pages, int groupLimit, int limit) {
+  private Future<List<Entry>> mergePages(List<List<Entry>> pages, int groupLimit, Listing listing) {
     // A group whose page is full may have further entries, which sort before those of other pages.
     Entry lastComplete =
         pages.stream()
@@ -43,16 +51,29 @@ record MergedListing(List<Group> groups, String prefix) {
             .map(page -> page.get(groupLimit - 1))
             .min(KEY_ORDER)
             .orElse(null);
-    List<Entry> entries =
+    Map<String, Entry> firstEntries =
         pages.stream()
             .flatMap(List::stream)
+            .collect(
+                Collectors.toMap(
+                    entry -> listing.findChildPrefix(entry.key()).orElse(entry.key()),
+                    entry -> entry,
+                    BinaryOperator.minBy(KEY_ORDER),
+                    LinkedHashMap::new));
+    List<Entry> entries =
+        firstEntries.values().stream()
             .sorted(KEY_ORDER)
             .takeWhile(entry -> lastComplete == null || KEY_ORDER.compare(entry, lastComplete) <= 0)
-            .limit(limit)
+            .limit(listing.limit())
             .toList();
-    return lastComplete == null || entries.size() == limit
-        ? Future.succeededFuture(entries)
-        : listEntries(lastComplete.key(), limit - entries.size())
-            .map(rest -> Stream.concat(entries.stream(), rest.stream()).toList());
+    if (lastComplete == null || entries.size() == listing.limit()) {
+      return Future.succeededFuture(entries);
+    }
+    // Every group may hold every child prefix, so the pages grow.
+    Listing remainder =
+        listing.withRange(
+            listing.getPositionAfter(lastComplete.key()), listing.limit() - entries.size());
+    return listGroups(remainder, 2 * groupLimit)
+        .map(rest -> Stream.concat(entries.stream(), rest.stream()).toList());
   }
 }

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.replication;
 
+import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.state.StoredValue;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +27,6 @@ record ReadRequest(
               keys.size(), limit, MAXIMUM_KEY_COUNT, MAXIMUM_LISTING_LIMIT));
     }
   }
-
-  record Listing(String prefix, String startAfter, int limit) {}
 
   record Response(List<StoredValue> values) {}
 }

@@ -1,15 +1,19 @@
 package dev.stagewrite.store.replication;
 
-import dev.stagewrite.store.backend.CachePolicy;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.backend.Listing;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.PeerAuthenticator;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
@@ -40,6 +44,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a store whose keys are hashed over Raft groups. A store of one node has one group
@@ -57,6 +63,7 @@ public final class ReplicatedStore implements KeyValueStore {
   private final List<GroupClient> groupClients = new ArrayList<>();
   private final List<GroupBodies> groupBodies = new ArrayList<>();
   private final List<Context> contexts = new ArrayList<>();
+  private volatile @Nullable IdentityResolver identityResolver;
 
   /**
    * Opens {@code root} and binds the peer ports on {@code host}. Recovery continues in the
@@ -80,8 +87,12 @@ public final class ReplicatedStore implements KeyValueStore {
     }
     boolean started = false;
     try {
+      PeerAuthenticator authenticator =
+          new PeerAuthenticator(topology, security, directory::getIdentity);
       startGroups(
-          new PeerServer(topology, security, host, this::handleRequest), security, settings);
+          new PeerServer(topology, authenticator, host, this::handleRequest),
+          authenticator,
+          settings);
       started = true;
     } finally {
       if (!started) {
@@ -90,7 +101,8 @@ public final class ReplicatedStore implements KeyValueStore {
     }
   }
 
-  private void startGroups(PeerServer server, PeerSecurity security, StorageSettings settings)
+  private void startGroups(
+      PeerServer server, PeerAuthenticator authenticator, StorageSettings settings)
       throws IOException {
     new Thread(
             () ->
@@ -113,20 +125,24 @@ public final class ReplicatedStore implements KeyValueStore {
             directory,
             settings,
             deployServer(raftVertx, server, PeerPort.RAFT),
-            new PeerClient(raftVertx, topology, security, PeerPort.RAFT));
+            new PeerClient(raftVertx, topology, authenticator, PeerPort.RAFT));
     BodyEnvironment bodyEnvironment =
         new BodyEnvironment(
             vertx,
             topology,
             directory,
-            new PeerClient(vertx, topology, security, PeerPort.DATA),
+            new PeerClient(vertx, topology, authenticator, PeerPort.DATA),
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
             vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT));
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()
-            .map(context -> new PeerClient(vertx, topology, security, PeerPort.DATA))
+            .map(context -> new PeerClient(vertx, topology, authenticator, PeerPort.DATA))
             .toList();
+    IdentityResolver resolver =
+        new IdentityResolver(contexts.get(0), topology, directory, clients.get(0));
+    identityResolver = resolver;
+    resolver.startPolling();
     for (int groupIndex = 0; groupIndex < topology.getNodeCount(); groupIndex++) {
       Context context = contexts.get(groupIndex % contexts.size());
       PeerClient client = clients.get(groupIndex % contexts.size());
@@ -157,6 +173,13 @@ public final class ReplicatedStore implements KeyValueStore {
 
   private Future<Void> handleRequest(
       PeerOperation operation, int groupIndex, String argument, HttpServerRequest request) {
+    IdentityResolver resolver = identityResolver;
+    if (resolver != null && operation == PeerOperation.GET_IDENTITY) {
+      return PeerServer.serveMessage(request, content -> resolver.reportIdentity());
+    }
+    if (resolver != null && operation == PeerOperation.JOIN_STORE) {
+      return PeerServer.serveMessage(request, resolver::admitNode);
+    }
     LocalGroup group = localGroups.get(groupIndex);
     return group == null
         ? Future.failedFuture(
@@ -181,12 +204,23 @@ public final class ReplicatedStore implements KeyValueStore {
   @Override
   public Health getHealth() {
     Collection<LocalGroup> groups = new TreeMap<>(localGroups).values();
+    List<String> problems = new ArrayList<>();
+    requireNonNull(identityResolver).findProblem().ifPresent(problems::add);
+    groups.forEach(group -> group.findProblem().ifPresent(problems::add));
+    List<Integer> unavailableGroups =
+        IntStream.range(0, groupClients.size())
+            .filter(groupIndex -> !groupClients.get(groupIndex).isAvailable())
+            .boxed()
+            .toList();
+    if (!unavailableGroups.isEmpty()) {
+      problems.add("the groups " + unavailableGroups + " have no reachable leader");
+    }
     return new Health(
-        groups.stream().allMatch(LocalGroup::isReady)
-            && groupClients.stream().allMatch(GroupClient::isAvailable),
+        problems.isEmpty(),
         topology.nodeIndex(),
         groups.stream().map(LocalGroup::getHealth).toList(),
-        groups.stream().mapToLong(LocalGroup::countMissingBodies).sum());
+        groups.stream().mapToLong(LocalGroup::countMissingBodies).sum(),
+        problems);
   }
 
   @Override
@@ -195,11 +229,10 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
-  public ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy) {
+  public ValueWriter startWrite(String key, long sizeBytes, WriteHints hints) {
     return sizeBytes <= BodyId.INLINE_LIMIT_BYTES
-        ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes)
-        : new BodyValueWriter(
-            getGroupClient(key), getGroupBodies(key), key, sizeBytes, cachePolicy);
+        ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes, hints.usesReserve())
+        : new BodyValueWriter(getGroupClient(key), getGroupBodies(key), key, sizeBytes, hints);
   }
 
   @Override
@@ -208,17 +241,17 @@ public final class ReplicatedStore implements KeyValueStore {
             keys.stream()
                 .map(
                     key ->
-                        getGroupClient(key).applyMutation(new Mutation(key, null, Condition.NONE)))
+                        getGroupClient(key)
+                            .applyMutation(new Mutation(key, null, Condition.NONE), true))
                 .toList())
         .mapEmpty();
   }
 
   @Override
-  public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+  public Future<List<Entry>> listEntries(Listing listing) {
     return new MergedListing(
-            groupClients.stream().<MergedListing.Group>map(group -> group::listEntries).toList(),
-            prefix)
-        .listEntries(startAfter, limit);
+            groupClients.stream().<MergedListing.Group>map(group -> group::listEntries).toList())
+        .listEntries(directory.hasStoreId() ? listing : listing.withoutDelimiter());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.stagewrite.store.replication;
 
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.peer.CallOption;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
@@ -10,6 +11,7 @@ import dev.stagewrite.store.state.SessionRecord;
 import io.vertx.core.Future;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,11 @@ final class WriterSession {
    * Commits mutations, after opening the session if necessary. Called on the group's context, one
    * batch at a time.
    */
-  Future<List<Outcome>> commitMutations(List<Mutation> mutations) {
+  Future<List<Outcome>> commitMutations(List<Mutation> mutations, Set<CallOption> options) {
     SessionRecord session = acknowledged;
     if (session == null) {
-      return sendBatch(new MutationBatch(nodeIndex, nonce, 0, 0, 0, List.of()))
-          .compose(unused -> commitMutations(mutations));
+      return sendBatch(new MutationBatch(nodeIndex, nonce, 0, 0, 0, List.of()), options)
+          .compose(unused -> commitMutations(mutations, options));
     }
     if (mutations.stream()
         .flatMap(mutation -> BodyId.findBody(mutation.entry()).stream())
@@ -51,12 +53,13 @@ final class WriterSession {
     }
     return sendBatch(
         new MutationBatch(
-            nodeIndex, nonce, session.epoch(), ++sequence, getBodyWatermark(), mutations));
+            nodeIndex, nonce, session.epoch(), ++sequence, getBodyWatermark(), mutations),
+        options);
   }
 
-  private Future<List<Outcome>> sendBatch(MutationBatch batch) {
+  private Future<List<Outcome>> sendBatch(MutationBatch batch, Set<CallOption> options) {
     return leader
-        .callLeader(PeerOperation.WRITE_KEYS, batch, SessionRecord.class)
+        .callLeader(PeerOperation.WRITE_KEYS, batch, options, SessionRecord.class)
         .map(
             session -> {
               if (session.nonce() != batch.nonce() || session.sequence() != batch.sequence()) {

@@ -2,6 +2,7 @@ package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.Listing;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.List;
@@ -107,21 +108,21 @@ final class FaultInjector {
   }
 
   /** Lists as {@link KeyValueStore#listEntries} does, with the recently deleted keys. */
-  Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+  Future<List<Entry>> listEntries(Listing listing) {
     return store
-        .listEntries(prefix, startAfter, limit)
+        .listEntries(listing)
         .map(
             entries -> {
               if (deletedEntries.isEmpty()) {
                 return entries;
               }
               NavigableMap<String, Entry> merged = new TreeMap<>(Keys.ORDER);
-              deletedEntries.tailMap(startAfter, false).values().stream()
-                  .filter(entry -> entry.key().startsWith(prefix))
-                  .limit(limit)
+              deletedEntries.tailMap(listing.startAfter(), false).values().stream()
+                  .filter(entry -> entry.key().startsWith(listing.prefix()))
+                  .limit(listing.limit())
                   .forEach(entry -> merged.put(entry.key(), entry));
               entries.forEach(entry -> merged.put(entry.key(), entry));
-              return merged.values().stream().limit(limit).toList();
+              return merged.values().stream().limit(listing.limit()).toList();
             });
   }
 

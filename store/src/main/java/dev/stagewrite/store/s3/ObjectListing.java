@@ -3,20 +3,21 @@ package dev.stagewrite.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.Listing;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Builds one page of ListObjectsV2 or ListObjects. */
 final class ObjectListing {
-  private static final String LAST_CODE_POINT = Character.toString(Character.MAX_CODE_POINT);
+
   // Keeps a token non-empty even before the first key.
   private static final String TOKEN_VERSION = "1";
-  // One child prefix can hide the rest of a scan, so a listing with a delimiter scans in small
-  // steps.
-  private static final int DELIMITED_SCAN_SIZE = 128;
+  // Entries that injected staleness hides do not fill a page.
+  private static final int MINIMUM_SCAN_SIZE = 128;
   private final S3Request request;
   private final FaultInjector faults;
   private final String bucketPrefix;
@@ -49,48 +50,53 @@ final class ObjectListing {
   }
 
   Future<Response> listPage() {
-    return (requestedSize == 0 ? Future.succeededFuture(false) : scanAfter(marker))
+    return (requestedSize == 0
+            ? Future.succeededFuture(false)
+            : scanAfter(bucketPrefix + marker, true))
         .map(this::formatPage);
   }
 
   /** Fills the page from the keys after {@code position}; returns whether further keys follow. */
-  private Future<Boolean> scanAfter(String position) {
-    int scanSize =
-        delimiter.isEmpty() ? Math.max(pageSize + 1, DELIMITED_SCAN_SIZE) : DELIMITED_SCAN_SIZE;
+  private Future<Boolean> scanAfter(String position, boolean skipsChildren) {
+    Listing listing =
+        new Listing(
+            bucketPrefix + prefix,
+            position,
+            Math.max(pageSize + 2, MINIMUM_SCAN_SIZE),
+            delimiter.isEmpty() ? null : delimiter);
     return faults
-        .listEntries(bucketPrefix + prefix, bucketPrefix + position, scanSize)
+        .listEntries(skipsChildren ? listing : listing.withoutDelimiter())
         .compose(
             entries -> {
               String next = position;
               for (Entry entry : entries) {
-                String key = entry.key().substring(bucketPrefix.length());
-                next = key;
-                if (faults.isHidden(entry)) {
+                Optional<String> childPrefix = listing.findChildPrefix(entry.key());
+                String name = childPrefix.orElse(entry.key()).substring(bucketPrefix.length());
+                next = listing.getPositionAfter(entry.key());
+                if (name.equals(marker)) {
                   continue;
                 }
-                int delimiterIndex =
-                    delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
-                String name =
-                    delimiterIndex < 0
-                        ? key
-                        : key.substring(0, delimiterIndex + delimiter.length());
-                if (delimiterIndex >= 0 && !key.startsWith(LAST_CODE_POINT, name.length())) {
-                  next = name + LAST_CODE_POINT;
-                }
-                if (name.equals(marker)) {
+                if (faults.isHidden(entry)) {
+                  next = entry.key();
+                  if (skipsChildren && childPrefix.isPresent()) {
+                    // A skipped entry of this child prefix may be visible.
+                    return scanAfter(next, false);
+                  }
                   continue;
                 }
                 if (objects.size() + childPrefixes.size() == pageSize) {
                   return Future.succeededFuture(true);
                 }
-                if (delimiterIndex < 0) {
+                if (childPrefix.isEmpty()) {
                   objects.add(entry);
                 } else {
                   childPrefixes.add(name);
                 }
                 marker = name;
               }
-              return entries.size() < scanSize ? Future.succeededFuture(false) : scanAfter(next);
+              return entries.size() < listing.limit()
+                  ? Future.succeededFuture(false)
+                  : scanAfter(next, true);
             });
   }
 

@@ -1,10 +1,10 @@
 package dev.stagewrite.store.s3;
 
-import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.backend.WriteHints;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
@@ -54,9 +54,7 @@ final class ObjectWriter {
       Condition condition) {
     ValueWriter writer =
         store.startWrite(
-            storeKey,
-            body.getSizeBytes(),
-            CachePolicy.parseHeader(request.getHeader(CachePolicy.HEADER_NAME)));
+            storeKey, body.getSizeBytes(), WriteHints.parseHeaders(request.getHeaders()));
     return body.writeTo(writer)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -110,6 +112,35 @@ public final class Database implements AutoCloseable {
           }
           return true;
         });
+  }
+
+  /**
+   * Throws unless the MANIFEST of a checkpoint names exactly the table files beside it. RocksDB
+   * takes a truncated MANIFEST for a crash, and silently opens an earlier state.
+   */
+  public static void verifyCheckpoint(Path directory, boolean readsBlocks) throws IOException {
+    try (Options readOptions = new Options().setMaxFileOpeningThreads(1);
+        RocksDB checkpoint = RocksDB.openReadOnly(readOptions, directory.toString())) {
+      Set<Path> expected =
+          checkpoint.getLiveFilesMetaData().stream()
+              .map(file -> Path.of(file.fileName()).getFileName())
+              .collect(Collectors.toSet());
+      Set<Path> actual =
+          DurableFiles.listDirectory(directory).stream()
+              .map(Path::getFileName)
+              .filter(name -> name.toString().endsWith(".sst"))
+              .collect(Collectors.toSet());
+      if (!actual.equals(expected)) {
+        throw new IOException(
+            "the checkpoint in %s has the table files %s, but its MANIFEST names %s"
+                .formatted(directory, actual, expected));
+      }
+      if (readsBlocks) {
+        checkpoint.verifyChecksum();
+      }
+    } catch (RocksDBException e) {
+      throw new IOException("the checkpoint in " + directory + " is damaged: " + e, e);
+    }
   }
 
   /** Reads every block and throws if a checksum is wrong. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.Listing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -137,40 +139,45 @@ public record GroupState(Database database) {
         });
   }
 
-  /**
-   * Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, without
-   * inline values.
-   */
-  public List<StoredValue> listValues(String prefix, String startAfter, int limit) {
-    return scanRecords(
-        encodeKey(ENTRY, prefix),
-        encodeKey(ENTRY, startAfter.isEmpty() ? "" : startAfter + "\0"),
-        limit,
-        iterator -> new StoredValue(iterator.value(), null));
+  /** Returns the entries of {@code listing}, one for each child prefix, without inline values. */
+  public List<StoredValue> listValues(Listing listing) {
+    return scanRecords(ENTRY, listing, iterator -> new StoredValue(iterator.value(), null));
   }
 
-  /** Returns every referenced body. */
-  public List<BodyId> listBodies() {
+  /**
+   * Returns the first {@code limit} referenced bodies whose names sort after {@code startAfter}.
+   */
+  public List<BodyId> listBodies(String startAfter, int limit) {
     return scanRecords(
-        encodeKey(BODY, ""),
-        EMPTY,
-        Integer.MAX_VALUE,
-        iterator ->
-            BodyId.parseName(new String(iterator.key(), UTF_8).substring(BODY.length()))
-                .orElseThrow());
+        BODY,
+        new Listing("", startAfter, limit, null),
+        iterator -> BodyId.parseName(decodeName(iterator)).orElseThrow());
   }
 
   private <T> List<T> scanRecords(
-      byte[] prefix, byte[] start, int limit, Function<RocksIterator, T> decoder) {
+      String kind, Listing listing, Function<RocksIterator, T> decoder) {
+    byte[] prefix = encodeKey(kind, listing.prefix());
+    byte[] start =
+        encodeKey(kind, listing.startAfter().isEmpty() ? "" : listing.startAfter() + "\0");
+    // Without a bound, RocksDB walks the tombstones that follow the prefix. UTF-8 has no byte 0xFF.
+    byte[] end = prefix.clone();
+    end[end.length - 1]++;
     return database.runAction(
         open -> {
           List<T> records = new ArrayList<>();
-          try (RocksIterator iterator = open.newIterator()) {
+          try (Slice bound = new Slice(end);
+              ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+              RocksIterator iterator = open.newIterator(options)) {
             iterator.seek(Arrays.compareUnsigned(start, prefix) > 0 ? start : prefix);
-            for (;
-                iterator.isValid() && records.size() < limit && hasPrefix(iterator.key(), prefix);
-                iterator.next()) {
+            while (iterator.isValid() && records.size() < listing.limit()) {
               records.add(decoder.apply(iterator));
+              if (listing.delimiter() != null
+                  && listing.findChildPrefix(decodeName(iterator)).isPresent()) {
+                iterator.seek(
+                    encodeKey(kind, listing.getPositionAfter(decodeName(iterator)) + "\0"));
+              } else {
+                iterator.next();
+              }
             }
             iterator.status();
           }
@@ -178,9 +185,8 @@ public record GroupState(Database database) {
         });
   }
 
-  private static boolean hasPrefix(byte[] key, byte[] prefix) {
-    return key.length >= prefix.length
-        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  private static String decodeName(RocksIterator iterator) {
+    return new String(iterator.key(), UTF_8).substring(1);
   }
 
   public boolean isReferenced(BodyId body) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.peer.Topology;
@@ -123,7 +124,8 @@ class BodyFilesTest {
     checksums.addData(ByteBuffer.wrap(value));
     byte[] content = new byte[(int) BlockChecksums.computeFileSize(body)];
     ByteBuffer.wrap(content).put(value).put(checksums.finishTrailer());
-    try (PartialFile file = new PartialFile(files, directory, body, cachePolicy)) {
+    try (PartialFile file =
+        new PartialFile(files, directory, body, WriteHints.DEFAULT.withCachePolicy(cachePolicy))) {
       for (int offset = 0; offset < content.length; ) {
         int extraBytes = random.nextInt(4) == 0 ? random.nextInt(PAGE_BYTES) : 0;
         int alignedLength = random.nextInt(1, 32) * PAGE_BYTES - offset % PAGE_BYTES;

@@ -8,6 +8,7 @@ import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.PeerAuthenticator;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
@@ -48,7 +49,11 @@ class RaftMemberTest implements BodyListener {
               StorageSettings.DEFAULT,
               vertx.getOrCreateContext(),
               new PeerClient(
-                  vertx, topology, new PeerSecurity("secret", null, null), PeerPort.RAFT));
+                  vertx,
+                  topology,
+                  new PeerAuthenticator(
+                      topology, new PeerSecurity("secret", null, null), directory::getIdentity),
+                  PeerPort.RAFT));
       CompletableFuture<Boolean> commitFailed;
       try (RaftMember member = startLeader(environment)) {
         commitFailed =

@@ -4,19 +4,23 @@ import static dev.stagewrite.store.replication.TestCluster.assertFails;
 import static dev.stagewrite.store.replication.TestCluster.createValue;
 import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static dev.stagewrite.store.replication.TestCluster.writeValue;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
+import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.chunk.ChunkPool;
+import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -93,12 +97,7 @@ class BodyMaintenanceTest {
   }
 
   private static boolean isIntact(Path file) {
-    try {
-      return Files.exists(file)
-          && Arrays.equals(Arrays.copyOf(Files.readAllBytes(file), VALUE.length), VALUE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return TestCluster.hasContent(file, VALUE);
   }
 
   @Test
@@ -116,7 +115,8 @@ class BodyMaintenanceTest {
     }
     assertThatThrownBy(() -> cluster.getValue(0, "key"))
         .hasMessageContaining("no intact copy")
-        .hasMessageContaining("checksum mismatch");
+        .hasMessageContaining("checksum mismatch")
+        .matches(Failures::isLost);
   }
 
   @ParameterizedTest
@@ -145,7 +145,9 @@ class BodyMaintenanceTest {
     assertThat(cluster.downloadRange(1, key, 0, value.length)).isEqualTo(value);
     cluster.healNetwork();
     Path copy = cluster.getDirectory(0).relativize(cluster.listBodyFiles(0).get(0));
-    waitUntil("node 2 has a copy", () -> Files.exists(cluster.getDirectory(2).resolve(copy)));
+    waitUntil(
+        "node 2 has a copy",
+        () -> TestCluster.hasContent(cluster.getDirectory(2).resolve(copy), value));
   }
 
   @Test
@@ -173,13 +175,18 @@ class BodyMaintenanceTest {
     cluster.runCall(
         2,
         store -> {
-          ValueWriter discarded = store.startWrite("discarded", VALUE.length, cachePolicy);
+          ValueWriter discarded =
+              store.startWrite(
+                  "discarded", VALUE.length, WriteHints.DEFAULT.withCachePolicy(cachePolicy));
           return discarded
               .appendData(Buffer.buffer(VALUE))
               .onSuccess(unused -> discarded.discardValue());
         });
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(1);
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.listBodyFiles(node).get(0).getParent()).hasFileName("partial-bodies");
+    }
     assertThat(
             cluster.<Outcome>runCall(
                 1, store -> slow.commitValue("etag", Map.of(), Condition.NONE)))
@@ -237,11 +244,89 @@ class BodyMaintenanceTest {
             2,
             store ->
                 writeValue(
-                    store.startWrite("key", VALUE.length, CachePolicy.BYPASS),
+                    store.startWrite(
+                        "key",
+                        VALUE.length,
+                        WriteHints.DEFAULT.withCachePolicy(CachePolicy.BYPASS)),
                     VALUE,
                     Condition.NONE)));
     assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    // Expiry creates a metadata file and replaces the pointer before it deletes anything.
+    for (byte[] value : List.of(new byte[200_000], new byte[1])) {
+      cluster.runCall(
+          0,
+          store ->
+              writeValue(
+                  store.startWrite("key", value.length, new WriteHints(CachePolicy.KEEP, true)),
+                  value,
+                  Condition.NONE));
+    }
+    cluster.runCall(
+        0,
+        store ->
+            writeValue(
+                store,
+                "key",
+                new byte[2],
+                new Condition(false, TestCluster.computeEtag(new byte[1]))));
+    assertThat(cluster.getValue(2, "key")).hasSize(2);
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(0);
+  }
+
+  @Test
+  void nodeIsReadyOnlyWithEveryBodyThatAPeerCanSupply() throws IOException {
+    cluster.startAll();
+    List<Path> copies = putReplicatedValue();
+    Path directory = copies.get(0).getParent();
+    DurableFiles.deleteTree(directory);
+    waitUntil("the directory is repaired", () -> isIntact(copies.get(0)));
+
+    // A directory of the body's name makes every repair fail.
+    cluster.stopNodes(0);
+    Files.delete(copies.get(0));
+    Files.createDirectories(copies.get(0).resolve("child"));
+    cluster.startNodes(0);
+    waitUntil(
+        "a repair has failed",
+        () -> cluster.getHealth(0).problems().toString().contains("last failure"));
+    assertThat(cluster.getHealth(0).ready()).isFalse();
+
+    Files.delete(copies.get(1));
+    Files.delete(copies.get(2));
+    cluster.startAll();
+    assertThat(cluster.getHealth(0).missingBodyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void repairAndReadsRejectBytesThatWereDamagedInTransit() throws IOException {
+    cluster.startAll();
+    cluster.waitUntilBalanced();
+    String key = cluster.createKeys("key").get(0);
+    for (int repeatCount : List.of(1, 20_000)) {
+      byte[] value = "amount=100.00".repeat(repeatCount).getBytes(UTF_8);
+      cluster.putValue(0, key, value);
+      if (repeatCount > 1) {
+        cluster.stopNodes(2);
+        DurableFiles.deleteTree(cluster.getDirectory(2));
+      }
+      cluster.getProxies(2).forEach(proxy -> proxy.damageText("100.00"));
+      cluster.startAll();
+      assertThat(cluster.getValue(2, key)).isEqualTo(value);
+      assertThat(cluster.getProxies(2)).anyMatch(proxy -> !proxy.isDamagePending());
+    }
+  }
+
+  @Test
+  void pausedPeerHoldsNoBufferOfAnEndedUpload() throws IOException {
+    cluster.startAll();
+    cluster.isolateNode(2);
+    byte[] value = new byte[16_000_000];
+    String key = cluster.createKeys("key").get(0);
+    int initialCount = ChunkPool.countChunksInFlight();
+    for (int index = 0; index < 5; index++) {
+      cluster.putValue(0, key, value);
+    }
+    waitUntil("every chunk is released", () -> ChunkPool.countChunksInFlight() <= initialCount);
   }
 }

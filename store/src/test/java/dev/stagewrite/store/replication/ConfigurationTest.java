@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
-import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
@@ -66,7 +65,8 @@ class ConfigurationTest {
       for (PeerPort port : PeerPort.values()) {
         Function<PeerSecurity, Buffer> readTerm =
             security ->
-                new PeerClient(vertx, cluster.getTopology(0), security, port)
+                cluster
+                    .createClient(vertx, 0, security, port)
                     .callPeer(1, PeerOperation.GET_TERM, 0, Buffer.buffer())
                     .await();
         assertThat(readTerm.apply(cluster.security).getLong(0)).isPositive();
@@ -89,9 +89,9 @@ class ConfigurationTest {
         .hasMessageContainingAll("nodeIndex=0", "nodeIndex=1");
     assertThatThrownBy(() -> new DataDirectory(root, Topology.SINGLE_NODE, 0))
         .hasMessageContainingAll("nodeCount=3", "nodeCount=1");
-    Files.writeString(root.resolve("format"), "stagewrite-store version=2 nodeCount=1 nodeIndex=0");
+    Files.writeString(root.resolve("format"), "stagewrite-store version=3 nodeCount=1 nodeIndex=0");
     assertThatThrownBy(() -> new DataDirectory(root, Topology.SINGLE_NODE, 0))
-        .hasMessageContainingAll("version=2", "version=1");
+        .hasMessageContainingAll("version=3", "version=2");
   }
 
   @Test
@@ -133,6 +133,23 @@ class ConfigurationTest {
       cluster.startAll();
       assertThat(cluster.getValue(0, "acknowledged")).containsExactly(1);
       assertThat(cluster.getEntry(0, "torn")).isEmpty();
+    }
+  }
+
+  @Test
+  void reachesLeaderThroughFollowerWhileTheirLinkIsCut() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      cluster.startAll();
+      cluster.waitUntilBalanced();
+      // Node 3 is no member of group 0, so node 0 keeps leading it.
+      cluster.cutLink(0, 3);
+      String key = cluster.createKeys("key").get(0);
+      for (int sizeBytes : List.of(1, 3_000_000)) {
+        byte[] value = TestCluster.createValue(1, sizeBytes);
+        cluster.putValue(3, key, value);
+        assertThat(cluster.getValue(3, key)).isEqualTo(value);
+      }
+      assertThat(cluster.isLeader(0, 0)).isTrue();
     }
   }
 }

@@ -3,23 +3,29 @@ package dev.stagewrite.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.Listing;
 import io.vertx.core.Future;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MergedListingTest {
   private static MergedListing.Group createGroup(NavigableSet<String> keys) {
-    return listing ->
-        Future.succeededFuture(
-            keys.tailSet(listing.startAfter(), false).stream()
-                .limit(listing.limit())
-                .map(key -> new Entry(key, 0, "", 0, Map.of(), new byte[0]))
-                .toList());
+    return listing -> {
+      Set<String> childPrefixes = new HashSet<>();
+      return Future.succeededFuture(
+          keys.tailSet(listing.startAfter(), false).stream()
+              .filter(key -> listing.findChildPrefix(key).map(childPrefixes::add).orElse(true))
+              .limit(listing.limit())
+              .map(key -> new Entry(key, 0, "", 0, Map.of(), new byte[0]))
+              .toList());
+    };
   }
 
   @Test
@@ -39,11 +45,13 @@ class MergedListingTest {
       String startAfter = "k" + random.nextInt(500);
       int limit = 1 + random.nextInt(300);
       MergedListing listing =
-          new MergedListing(groups.stream().map(MergedListingTest::createGroup).toList(), "k");
-      assertThat(listing.listEntries(startAfter, limit).result())
+          new MergedListing(groups.stream().map(MergedListingTest::createGroup).toList());
+      Listing request = new Listing("k", startAfter, limit, seed % 2 == 0 ? null : "3");
+      assertThat(listing.listEntries(request).result())
           .as("seed=%d", seed)
           .extracting(Entry::key)
-          .isEqualTo(keys.tailSet(startAfter, false).stream().limit(limit).toList());
+          .isEqualTo(
+              createGroup(keys).listEntries(request).result().stream().map(Entry::key).toList());
     }
   }
 }

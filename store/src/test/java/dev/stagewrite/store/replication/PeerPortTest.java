@@ -1,11 +1,15 @@
 package dev.stagewrite.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.peer.PeerAuthenticator;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerPort;
+import dev.stagewrite.store.peer.StoreIdentity;
+import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -49,7 +53,7 @@ class PeerPortTest {
     vertx = Vertx.vertx();
     clients =
         Stream.of(PeerPort.values())
-            .map(port -> new PeerClient(vertx, cluster.getTopology(0), cluster.security, port))
+            .map(port -> cluster.createClient(vertx, 0, cluster.security, port))
             .toList();
   }
 
@@ -125,9 +129,10 @@ class PeerPortTest {
   void keepsAStoredBodyThatIsSentAgainWithOtherContent() throws IOException {
     Path file = cluster.listBodyFiles(0).get(0);
     Buffer content = Buffer.buffer(new byte[Math.toIntExact(Files.size(file))]);
-    assertRefused(
-        "503 .* is already stored",
-        request -> request.setURI("/WRITE_BODY/0/" + file.getFileName()).end(content));
+    String path = "/WRITE_BODY/0/" + file.getFileName();
+    assertRefused("503 .* was damaged in transit", request -> request.setURI(path).end(content));
+    Buffer intact = Buffer.buffer(Files.readAllBytes(file));
+    assertRefused("503 .* is already stored", request -> request.setURI(path).end(intact));
   }
 
   @Test
@@ -173,5 +178,22 @@ class PeerPortTest {
                 .mapToObj(cluster::listBodyFiles)
                 .allMatch(
                     files -> files.size() == 1 && files.get(0).getParent().endsWith("bodies")));
+  }
+
+  @Test
+  void configuredSecretAloneNeitherReadsNorJoins() {
+    Topology topology = cluster.getTopology(0);
+    PeerClient client =
+        new PeerClient(
+            vertx,
+            topology,
+            new PeerAuthenticator(
+                topology, cluster.security, () -> new StoreIdentity("", List.of("token"))),
+            PeerPort.DATA);
+    assertThatThrownBy(() -> client.callPeer(1, PeerOperation.GET_TERM, 0, Buffer.buffer()).await())
+        .hasMessageContaining("different stores");
+    Buffer request = Codec.encodeBuffer(new IdentityResolver.JoinRequest(0, "challenge"));
+    assertThatThrownBy(() -> client.callPeer(2, PeerOperation.JOIN_STORE, 0, request).await())
+        .hasMessageContaining("cannot confirm");
   }
 }

@@ -278,8 +278,7 @@ class RecoveryTest {
     cluster.waitUntilBalanced();
     Vertx vertx = Vertx.vertx();
     try {
-      PeerClient client =
-          new PeerClient(vertx, cluster.getTopology(1), cluster.security, PeerPort.DATA);
+      PeerClient client = cluster.createClient(vertx, 1, cluster.security, PeerPort.DATA);
       for (Buffer batch : batches) {
         assertThatThrownBy(() -> client.callPeer(0, PeerOperation.WRITE_KEYS, 0, batch).await())
             .isInstanceOf(StoreException.class);

@@ -6,10 +6,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Forwards a loopback port to another, and can hold all traffic as a partition or a paused peer
@@ -19,6 +21,7 @@ public final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean isBlocked;
+  private final AtomicReference<String> damagedText = new AtomicReference<>();
 
   private interface Task {
     void run() throws IOException, InterruptedException;
@@ -56,6 +59,15 @@ public final class TcpProxy implements AutoCloseable {
     isBlocked = blocked;
   }
 
+  /** Changes one bit of the next occurrence of {@code text}. */
+  void damageText(String text) {
+    damagedText.set(text);
+  }
+
+  boolean isDamagePending() {
+    return damagedText.get() != null;
+  }
+
   private void copyBytes(Socket source, Socket destination)
       throws IOException, InterruptedException {
     destination.setTcpNoDelay(true);
@@ -63,6 +75,14 @@ public final class TcpProxy implements AutoCloseable {
     for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
       while (isBlocked && !listener.isClosed()) {
         Thread.sleep(10);
+      }
+      String text = damagedText.get();
+      int index =
+          text == null
+              ? -1
+              : new String(buffer, 0, count, StandardCharsets.ISO_8859_1).indexOf(text);
+      if (index >= 0 && damagedText.compareAndSet(text, null)) {
+        buffer[index] ^= 1;
       }
       destination.getOutputStream().write(buffer, 0, count);
     }

@@ -9,11 +9,18 @@ import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
+import dev.stagewrite.store.peer.PeerAuthenticator;
+import dev.stagewrite.store.peer.PeerClient;
+import dev.stagewrite.store.peer.PeerPort;
 import dev.stagewrite.store.peer.PeerSecurity;
+import dev.stagewrite.store.peer.StoreIdentity;
 import dev.stagewrite.store.peer.Topology;
+import dev.stagewrite.store.raft.Replica;
+import dev.stagewrite.store.state.GroupState;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -23,6 +30,7 @@ import io.vertx.core.net.HostAndPort;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -45,6 +53,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** Store nodes in this process, with a proxy on every link. */
 final class TestCluster implements AutoCloseable {
@@ -119,6 +128,22 @@ final class TestCluster implements AutoCloseable {
         node);
   }
 
+  /** Returns a client with the store identity of {@code node}. */
+  PeerClient createClient(Vertx vertx, int node, PeerSecurity clientSecurity, PeerPort port) {
+    try {
+      StoreIdentity identity =
+          new StoreIdentity(
+              Files.readAllLines(getDirectory(node).resolve("format")).get(1), List.of());
+      return new PeerClient(
+          vertx,
+          getTopology(node),
+          new PeerAuthenticator(getTopology(node), clientSecurity, () -> identity),
+          port);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   Path getDirectory(int node) {
     return root.resolve("node" + node);
   }
@@ -173,6 +198,48 @@ final class TestCluster implements AutoCloseable {
     links.stream()
         .filter(link -> Set.of(link.source(), link.target()).equals(Set.of(first, second)))
         .forEach(link -> link.proxy().setBlocked(true));
+  }
+
+  /** Returns the proxies of the connections that {@code node} opens. */
+  List<TcpProxy> getProxies(int node) {
+    return links.stream().filter(link -> link.source() == node).map(Link::proxy).toList();
+  }
+
+  /** Returns the state of one replica, which clients can read only while it leads. */
+  GroupState getReplicaState(int node, int groupIndex) {
+    Map<?, ?> groups =
+        FieldSupport.EXTRACTION.fieldValue("localGroups", Map.class, nodes.get(node).store());
+    return FieldSupport.EXTRACTION
+        .fieldValue("replica", Replica.class, groups.get(groupIndex))
+        .requireMember()
+        .getState();
+  }
+
+  void setSnapshotInterval(long sizeBytes, Duration scrubInterval) {
+    settings =
+        new StorageSettings(
+            sizeBytes,
+            2,
+            SETTINGS.deletionDelay(),
+            SETTINGS.scanInterval(),
+            scrubInterval,
+            SETTINGS.reservedBytes());
+  }
+
+  /** Returns the files below {@code directory} whose relative paths match {@code pattern}. */
+  static List<Path> findFiles(Path directory, String pattern) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(
+              path ->
+                  Files.isRegularFile(path)
+                      && directory.relativize(path).toString().matches(pattern))
+          .sorted()
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
+      // A running node has renamed a directory.
+      return List.of();
+    }
   }
 
   void waitUntilBalanced() {
@@ -260,7 +327,10 @@ final class TestCluster implements AutoCloseable {
                 node,
                 store ->
                     writeValue(
-                        store.startWrite(key, value.length, cachePolicy), value, Condition.NONE)))
+                        store.startWrite(
+                            key, value.length, WriteHints.DEFAULT.withCachePolicy(cachePolicy)),
+                        value,
+                        Condition.NONE)))
         .isEqualTo(Outcome.WRITTEN);
   }
 
@@ -365,6 +435,16 @@ final class TestCluster implements AutoCloseable {
     List.copyOf(nodes.keySet()).forEach(this::stopNodes);
     for (Link link : links) {
       link.proxy().close();
+    }
+  }
+
+  /** Returns whether a body file exists and starts with {@code value}. */
+  static boolean hasContent(Path file, byte[] value) {
+    try {
+      return Files.exists(file)
+          && Arrays.equals(Arrays.copyOf(Files.readAllBytes(file), value.length), value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

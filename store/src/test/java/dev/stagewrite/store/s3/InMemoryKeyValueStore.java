@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.backend.Listing;
+import dev.stagewrite.store.backend.WriteHints;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.streams.WriteStream;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -47,7 +51,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public Health getHealth() {
-    return new Health(isReady, 0, List.of(), 0);
+    return new Health(isReady, 0, List.of(), 0, List.of());
   }
 
   @Override
@@ -56,8 +60,8 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public ValueWriter startWrite(String key, long sizeBytes, CachePolicy cachePolicy) {
-    lastCachePolicy = cachePolicy;
+  public ValueWriter startWrite(String key, long sizeBytes, WriteHints hints) {
+    lastCachePolicy = hints.cachePolicy();
     Buffer value = Buffer.buffer();
     openWriterCount.incrementAndGet();
     return new ValueWriter() {
@@ -108,12 +112,16 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public Future<List<Entry>> listEntries(String prefix, String startAfter, int limit) {
+  public Future<List<Entry>> listEntries(Listing listing) {
+    Set<String> childPrefixes = new HashSet<>();
     return runLater(
         () ->
-            entries.tailMap(startAfter, false).values().stream()
-                .filter(entry -> entry.key().startsWith(prefix))
-                .limit(limit)
+            entries.tailMap(listing.startAfter(), false).values().stream()
+                .filter(entry -> entry.key().startsWith(listing.prefix()))
+                .filter(
+                    entry ->
+                        listing.findChildPrefix(entry.key()).map(childPrefixes::add).orElse(true))
+                .limit(listing.limit())
                 .toList());
   }
 

@@ -8,16 +8,20 @@ import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,5 +148,37 @@ class GroupStateTest implements BodyListener {
     assertThat(bodies.stream().filter(state::isGarbage))
         .containsExactly(createBody(1), createBody(2));
     assertThat(readEtag()).contains("etag0");
+  }
+
+  @Test
+  void listsOneEntryForEachChildPrefix() {
+    applyBatch(
+        createBatch(
+            1,
+            0,
+            Stream.of("a", "b/1/x", "b/1/y", "b/10", "b/2/x", "b/2/y/z", "b0")
+                .map(
+                    key ->
+                        new Mutation(
+                            key,
+                            new Entry(key, 0, "etag", 0, Map.of(), new byte[0]),
+                            Condition.NONE))
+                .toArray(Mutation[]::new)));
+    assertThat(state.listValues(new Listing("b/", "", 10, "/")))
+        .extracting(value -> value.decodeEntry().orElseThrow().key())
+        .containsExactly("b/1/x", "b/10", "b/2/x");
+  }
+
+  @Test
+  void detectsTruncatedManifestWithoutRecordedChecksums(@TempDir Path directory)
+      throws IOException {
+    Path checkpoint = directory.resolve("checkpoint");
+    state.database().writeCheckpoint(checkpoint);
+    Database.verifyCheckpoint(checkpoint, true);
+    Path manifest = checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+    byte[] content = Files.readAllBytes(manifest);
+    Files.write(manifest, Arrays.copyOf(content, content.length - 50));
+    assertThatThrownBy(() -> Database.verifyCheckpoint(checkpoint, false))
+        .hasMessageContaining("MANIFEST names []");
   }
 }

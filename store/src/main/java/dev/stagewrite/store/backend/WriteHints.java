@@ -1,0 +1,32 @@
+package dev.stagewrite.store.backend;
+
+import io.vertx.core.MultiMap;
+
+/**
+ * How the store treats a new value. S3 requests and peer requests carry the same headers.
+ *
+ * @param usesReserve whether the write is accepted while a disk is below its reserve
+ */
+public record WriteHints(CachePolicy cachePolicy, boolean usesReserve) {
+  /** The hints of a request without headers. */
+  public static final WriteHints DEFAULT = new WriteHints(CachePolicy.KEEP, false);
+
+  private static final String RESERVE_HEADER = "x-stagewrite-reserve";
+
+  public static WriteHints parseHeaders(MultiMap headers) {
+    return new WriteHints(
+        CachePolicy.parseHeader(headers.get(CachePolicy.HEADER_NAME)),
+        "use".equals(headers.get(RESERVE_HEADER)));
+  }
+
+  public void addHeaders(MultiMap headers) {
+    headers.set(CachePolicy.HEADER_NAME, cachePolicy.name());
+    if (usesReserve) {
+      headers.set(RESERVE_HEADER, "use");
+    }
+  }
+
+  public WriteHints withCachePolicy(CachePolicy policy) {
+    return new WriteHints(policy, usesReserve);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.stagewrite.store.body;
+
+import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.chunk.ByteBuffers;
+import dev.stagewrite.store.state.BodyId;
+import dev.stagewrite.store.state.GroupState;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the bodies of one group whose local copy is missing or damaged, and copies them from peers.
+ */
+final class BodyRepairer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BodyRepairer.class);
+  private static final int SCAN_PAGE_SIZE = 100;
+  private static final int COPY_THREAD_COUNT = 4;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a copy that is still arriving postpones the repair of a committed body. */
+  private static final long ARRIVAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private enum Status {
+    /** The body was just committed or failed a read; its copy may be intact or arriving. */
+    UNCHECKED,
+    MISSING,
+    /** Every peer has reported that it has no intact copy either. */
+    LOST
+  }
+
+  private record Check(Status status, long dueAtNanos) {}
+
+  private final BodyEnvironment environment;
+  private final Context context;
+  private final long scanIntervalNanos;
+  private final BodyFiles files;
+  private final GroupBodies bodies;
+  private final ExecutorService copyExecutor = Executors.newFixedThreadPool(COPY_THREAD_COUNT);
+  private final Map<BodyId, Check> checks = new ConcurrentHashMap<>();
+  private final AtomicLong requestedScanCount = new AtomicLong();
+  private volatile long completedScanCount = -1;
+  private volatile String lastFailure = "";
+  private long scannedAtNanos = System.nanoTime();
+  private String scanPosition = "";
+
+  BodyRepairer(
+      BodyEnvironment environment,
+      Context context,
+      Duration scanInterval,
+      BodyFiles files,
+      GroupBodies bodies) {
+    this.environment = environment;
+    this.context = context;
+    this.files = files;
+    this.bodies = bodies;
+    scanIntervalNanos = scanInterval.toNanos();
+  }
+
+  /** May be called on any thread. */
+  void addBody(BodyId body) {
+    checks.putIfAbsent(body, new Check(Status.UNCHECKED, System.nanoTime()));
+  }
+
+  /** Makes the node unready until it has looked for every body. May be called on any thread. */
+  void requestFullScan() {
+    requestedScanCount.incrementAndGet();
+  }
+
+  Optional<String> findProblem() {
+    if (completedScanCount != requestedScanCount.get()) {
+      return Optional.of("the body files have not been checked yet");
+    }
+    return checks.entrySet().stream().anyMatch(check -> isOverdue(check.getKey(), check.getValue()))
+        ? Optional.of("up to " + checks.size() + " bodies must be copied from peers" + lastFailure)
+        : Optional.empty();
+  }
+
+  private boolean isOverdue(BodyId body, Check check) {
+    return check.status() == Status.MISSING
+        || (check.status() == Status.UNCHECKED
+            && System.nanoTime() - check.dueAtNanos() > RETRY_DELAY_NANOS
+            && !isExpected(body, check));
+  }
+
+  private boolean isExpected(BodyId body, Check check) {
+    return System.nanoTime() - check.dueAtNanos() < ARRIVAL_TIMEOUT_NANOS && files.isArriving(body);
+  }
+
+  long countMissingBodies() {
+    return checks.size();
+  }
+
+  void repairBodies(GroupState state) throws InterruptedException {
+    scanBodies(state);
+    files.getUnreadableBodies().forEach(this::addBody);
+    List<Callable<Object>> copies = new ArrayList<>();
+    checks.forEach(
+        (body, check) -> {
+          if (System.nanoTime() - check.dueAtNanos() < 0 || isExpected(body, check)) {
+            return;
+          }
+          if (needsCopy(state, body)) {
+            copies.add(Executors.callable(() -> repairBody(state, body, check)));
+          } else {
+            forgetBody(body);
+          }
+        });
+    copyExecutor.invokeAll(copies);
+  }
+
+  /** Examines one page of bodies. It continues during a full scan, and while files are missing. */
+  private void scanBodies(GroupState state) {
+    long requestedCount = requestedScanCount.get();
+    boolean isFullScan = completedScanCount != requestedCount;
+    if (isFullScan) {
+      scanPosition = "";
+    } else if (scanPosition.isEmpty() && System.nanoTime() - scannedAtNanos < scanIntervalNanos) {
+      return;
+    }
+    List<BodyId> missing;
+    do {
+      List<BodyId> page = state.listBodies(scanPosition, SCAN_PAGE_SIZE);
+      missing = page.stream().filter(body -> !files.hasFile(body)).toList();
+      for (BodyId body : missing) {
+        checks.merge(
+            body,
+            new Check(Status.MISSING, System.nanoTime()),
+            (known, found) -> known.status() == Status.UNCHECKED && isFullScan ? found : known);
+      }
+      scanPosition = page.size() < SCAN_PAGE_SIZE ? "" : page.get(page.size() - 1).toName();
+    } while (!scanPosition.isEmpty() && (isFullScan || !missing.isEmpty()));
+    scannedAtNanos = System.nanoTime();
+    completedScanCount = requestedCount;
+  }
+
+  private boolean needsCopy(GroupState state, BodyId body) {
+    return (files.getUnreadableBodies().contains(body) || !files.hasFile(body))
+        && state.isReferenced(body);
+  }
+
+  private void forgetBody(BodyId body) {
+    files.getUnreadableBodies().remove(body);
+    checks.remove(body);
+  }
+
+  private void repairBody(GroupState state, BodyId body, Check check) {
+    try {
+      if (needsCopy(state, body)) {
+        copyBody(body);
+      }
+      forgetBody(body);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      Check next =
+          Failures.isLost(e)
+              ? new Check(Status.LOST, System.nanoTime() + scanIntervalNanos)
+              : new Check(Status.MISSING, System.nanoTime() + RETRY_DELAY_NANOS);
+      String failure = "; last failure: " + e.getMessage();
+      if (next.status() != check.status() || !failure.equals(lastFailure)) {
+        LOGGER.warn("cannot repair body {} yet: {}", body.toName(), e.getMessage());
+      }
+      lastFailure = failure;
+      checks.put(body, next);
+    }
+  }
+
+  /** Writes each segment while the next one is being read. */
+  private void copyBody(BodyId body) throws IOException, ExecutionException, InterruptedException {
+    try (PartialFile file =
+        new PartialFile(files, environment.directory(), body, WriteHints.DEFAULT)) {
+      BlockChecksums checksums = new BlockChecksums();
+      BodyRange remainder = BodyRange.ofWholeBody(body);
+      for (CompletableFuture<Buffer> next = startRead(remainder); next != null; ) {
+        CompletableFuture<Buffer> content = next;
+        remainder = remainder.skipSegment();
+        next = remainder.length() > 0 ? startRead(remainder) : null;
+        checksums.addData(ByteBuffers.viewBytes(content.get()));
+        file.writeBytes(ByteBuffers.viewBytes(content.get()));
+      }
+      file.writeBytes(checksums.finishTrailer());
+      file.publishFile();
+    }
+  }
+
+  private CompletableFuture<Buffer> startRead(BodyRange remainder) {
+    CompletableFuture<Buffer> content = new CompletableFuture<>();
+    context.runOnContext(
+        unused ->
+            bodies
+                .readSegment(remainder.takeSegment())
+                .onSuccess(content::complete)
+                .onFailure(content::completeExceptionally));
+    return content;
+  }
+
+  void stopCopies() throws InterruptedException {
+    copyExecutor.shutdownNow();
+    copyExecutor.awaitTermination(1, TimeUnit.MINUTES);
+  }
+}
