@@ -15,7 +15,14 @@ import io.vertx.core.Vertx;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -69,7 +76,9 @@ public final class StoreNode implements AutoCloseable {
               StorageSettings.DEFAULT);
       store = opened;
       this.port =
-          S3Server.start(vertx, store, options, createRegistry(store, topology)).await().getPort();
+          S3Server.start(vertx, store, options, createRegistry(store, topology, options))
+              .await()
+              .getPort();
     } catch (Exception e) {
       if (opened != null) {
         opened.close();
@@ -103,7 +112,9 @@ public final class StoreNode implements AutoCloseable {
     return Optional.ofNullable(variables.get(name)).filter(value -> !value.isEmpty());
   }
 
-  private static PrometheusMeterRegistry createRegistry(KeyValueStore store, Topology topology) {
+  private static PrometheusMeterRegistry createRegistry(
+      ReplicatedStore store, Topology topology, S3ServerOptions options)
+      throws IOException, CertificateException {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Gauge.builder("stagewrite.store.ready", () -> store.getHealth().ready() ? 1 : 0)
         .description("1 while the health check passes")
@@ -111,6 +122,16 @@ public final class StoreNode implements AutoCloseable {
     Gauge.builder("stagewrite.store.missing.bodies", () -> store.getHealth().missingBodyCount())
         .description("Bodies whose local copy is missing or not yet checked")
         .register(registry);
+    Gauge.builder("stagewrite.store.free.bytes", store::getFreeBytes)
+        .description("Free space of the data directory, including the reserve")
+        .register(registry);
+    S3ServerOptions.TlsFiles tls = options.tls();
+    if (tls != null) {
+      long expirySeconds = readCertificateExpiry(Path.of(tls.certificatePath())).getEpochSecond();
+      Gauge.builder("stagewrite.tls.certificate.expiry.timestamp.seconds", () -> expirySeconds)
+          .description("The Unix time at which the first certificate of this node's chain expires")
+          .register(registry);
+    }
     for (int groupIndex : topology.getLocalGroups()) {
       createGroupGauge(
               "stagewrite.store.leader",
@@ -128,6 +149,15 @@ public final class StoreNode implements AutoCloseable {
           .register(registry);
     }
     return registry;
+  }
+
+  private static Instant readCertificateExpiry(Path file) throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+          .min(Comparator.naturalOrder())
+          .orElseThrow(() -> new CertificateException(file + " holds no certificate"));
+    }
   }
 
   private static Gauge.Builder<?> createGroupGauge(

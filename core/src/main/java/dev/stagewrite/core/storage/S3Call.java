@@ -32,6 +32,9 @@ final class S3Call {
   /** The bytes that the store must make durable before it answers. */
   long writtenBytes;
 
+  /** The length of the requested range. */
+  long readBytes;
+
   /**
    * Set after a broken connection, which is all that the sender of a large body sees if the store
    * refuses the request by its headers.

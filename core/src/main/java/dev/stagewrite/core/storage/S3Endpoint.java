@@ -35,6 +35,7 @@ final class S3Endpoint {
   private final PoolingHttpClientConnectionManager connections;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
+  private volatile long answeredAtNanos = System.nanoTime();
   private volatile PlacementHint placement = PlacementHint.ABSENT;
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
@@ -75,6 +76,15 @@ final class S3Endpoint {
   void recordLatency(long sampleNanos) {
     latencyNanos.updateAndGet(
         estimate -> Math.min(sampleNanos, estimate + (sampleNanos - estimate) / 4));
+  }
+
+  /** Records a response that is no server error. */
+  void recordAnswer() {
+    answeredAtNanos = System.nanoTime();
+  }
+
+  long getAnsweredAtNanos() {
+    return answeredAtNanos;
   }
 
   void recordFailure() {

@@ -105,6 +105,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .setHeader("if-match", etag)
             .setHeader("range", "bytes=" + range)
             .expectStatuses(404, 412, 416);
+    call.readBytes = length;
     boolean isComplete =
         transport
             .sendCall(

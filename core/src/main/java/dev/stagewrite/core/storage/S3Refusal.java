@@ -49,6 +49,9 @@ record S3Refusal(S3Call call, int status, S3Xml.ErrorDocument error, boolean isS
   }
 
   private ErrorCode chooseErrorCode() {
+    if (error.code().equals("ObjectLost")) {
+      return ErrorCode.CORRUPT_DATA;
+    }
     boolean isCompletion = call.method.equals("POST") && call.parameters.containsKey("uploadId");
     if (isCompletion && (status == 409 || error.code().equals("NoSuchUpload"))) {
       return ErrorCode.CONFLICT;

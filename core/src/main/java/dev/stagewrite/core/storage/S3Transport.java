@@ -15,13 +15,15 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -30,6 +32,9 @@ import org.apache.hc.core5.http.HeaderElements;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
@@ -42,6 +47,18 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 final class S3Transport implements AutoCloseable {
   static final int BUFFER_BYTES = 128 << 10;
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(S3Transport.class);
+
+  /** This many refused certificates mean that the client trusts the wrong authority. */
+  private static final int UNTRUSTED_ENDPOINT_LIMIT = 8;
+
+  /** What the earlier attempts of one call have found. */
+  private static final class Attempts {
+    final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
+    int failureCount;
+    int timeoutCount;
+  }
 
   private final S3Settings settings;
   private final Clock clock;
@@ -62,10 +79,26 @@ final class S3Transport implements AutoCloseable {
   <T> Optional<T> sendCall(S3Call call, ResponseReader<T> reader) {
     List<S3Endpoint> endpoints =
         endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
-    AtomicInteger timeoutCount = new AtomicInteger();
+    Attempts attempts = new Attempts();
     return retryPolicy.retryOn(
         ErrorCode.STORE_UNAVAILABLE,
-        () -> sendAttempt(chooseEndpoint(endpoints, call), call, reader, timeoutCount));
+        () -> {
+          S3Endpoint endpoint = chooseEndpoint(endpoints, call);
+          long startNanos = System.nanoTime();
+          try {
+            return sendAttempt(endpoint, call, reader, attempts);
+          } catch (StagewriteException e) {
+            if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+              LOGGER.warn(
+                  "S3 attempt={} endpoint={} elapsedMillis={}: {}",
+                  ++attempts.failureCount,
+                  endpoint.host,
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                  e.getMessage());
+            }
+            throw e;
+          }
+        });
   }
 
   private List<S3Endpoint> createEndpoints(String bucket) {
@@ -122,17 +155,21 @@ final class S3Transport implements AutoCloseable {
   private void startProbe(S3Endpoint endpoint, Location location) {
     if (!location.getKey().isEmpty()) {
       endpoint.startProbe(
-          () ->
-              sendAttempt(
-                  endpoint,
-                  S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
-                  (response, body) -> true,
-                  new AtomicInteger()));
+          () -> {
+            // No caller waits for a probe, so it has the doubled timeout.
+            Attempts attempts = new Attempts();
+            attempts.timeoutCount = 2;
+            sendAttempt(
+                endpoint,
+                S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+                (response, body) -> true,
+                attempts);
+          });
     }
   }
 
   private <T> Optional<T> sendAttempt(
-      S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, AtomicInteger timeoutCount) {
+      S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, Attempts attempts) {
     Instant signedAt = endpoint.signer.getStoreTime();
     HttpUriRequestBase request = endpoint.signer.signCall(call, endpoint.bucketUri, signedAt);
     // A first timeout can be an election behind a healthy node, and the retry can reach the paused
@@ -141,10 +178,11 @@ final class S3Transport implements AutoCloseable {
     Duration timeout =
         settings
             .stallTimeout()
-            .multipliedBy(1L << Math.min(timeoutCount.get() / timeoutsPerDoubling, 6));
+            .multipliedBy(1L << Math.min(attempts.timeoutCount / timeoutsPerDoubling, 6));
     long startNanos = System.nanoTime();
     endpoint.activeRequestCount.incrementAndGet();
-    try (StallTimer timer = new StallTimer(request, timeout)) {
+    StallTimer timer = new StallTimer(request, timeout, findLiveness(endpoint, call));
+    try (timer) {
       Payload payload = call.payload;
       if (payload != null) {
         if (call.expectsContinue) {
@@ -164,12 +202,7 @@ final class S3Transport implements AutoCloseable {
           endpoint.host,
           request,
           response -> {
-            endpoint.recordPlacement(response);
-            if (response.getCode() >= 500) {
-              endpoint.recordFailure();
-            } else if (!call.key.isEmpty() && call.writtenBytes <= BUFFER_BYTES) {
-              endpoint.recordLatency(System.nanoTime() - startNanos);
-            }
+            recordResponse(endpoint, call, response, System.nanoTime() - startNanos);
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
@@ -192,24 +225,53 @@ final class S3Transport implements AutoCloseable {
       endpoint.recordFailure();
       endpoint.closeIdleConnections();
       if (request.isCancelled()) {
-        timeoutCount.incrementAndGet();
+        attempts.timeoutCount++;
       }
       call.expectsContinue = !request.isCancelled() && call.writtenBytes > BUFFER_BYTES;
       boolean isUntrusted =
           e instanceof SSLPeerUnverifiedException || e.getCause() instanceof CertificateException;
+      if (isUntrusted) {
+        attempts.untrustedEndpoints.add(endpoint);
+      }
       throw new StagewriteException(
-          isUntrusted ? ErrorCode.FAILURE : ErrorCode.STORE_UNAVAILABLE,
+          isUntrusted
+                  && attempts.untrustedEndpoints.size()
+                      >= Math.min(UNTRUSTED_ENDPOINT_LIMIT, settings.endpoints().size())
+              ? ErrorCode.FAILURE
+              : ErrorCode.STORE_UNAVAILABLE,
           call
               + " failed at "
               + endpoint.host
               + ": "
               + (request.isCancelled()
-                  ? "no progress for " + timeout.toMillis() + " ms"
+                  ? "no progress for " + timer.getStalledMillis() + " ms"
                   : e.toString())
-              + (isUntrusted ? "; check STAGEWRITE_TLS_CA" : ""),
+              + (isUntrusted ? "; check its certificate and STAGEWRITE_TLS_CA" : ""),
           e);
     } finally {
       endpoint.activeRequestCount.decrementAndGet();
+    }
+  }
+
+  private StallTimer.@Nullable Liveness findLiveness(S3Endpoint endpoint, S3Call call) {
+    boolean isLargeTransfer =
+        !call.method.equals("POST") && call.writtenBytes + call.readBytes > BUFFER_BYTES;
+    return isLargeTransfer
+        ? new StallTimer.Liveness(
+            endpoint::getAnsweredAtNanos, () -> startProbe(endpoint, call.location))
+        : null;
+  }
+
+  private static void recordResponse(
+      S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
+    endpoint.recordPlacement(response);
+    if (response.getCode() >= 500) {
+      endpoint.recordFailure();
+      return;
+    }
+    endpoint.recordAnswer();
+    if (!call.key.isEmpty() && call.writtenBytes <= BUFFER_BYTES) {
+      endpoint.recordLatency(latencyNanos);
     }
   }
 

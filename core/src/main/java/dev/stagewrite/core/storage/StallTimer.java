@@ -7,11 +7,17 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.hc.core5.concurrent.Cancellable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels one attempt when it stops making progress, or when its thread is interrupted. A socket
  * timeout would not do: it does not apply to a write, which blocks for ever if the peer is paused.
+ *
+ * <p>A busy store can starve one connection for seconds, and repeating a large transfer would add
+ * to its load. So such a transfer continues while its endpoint answers other requests or probes.
  */
 final class StallTimer implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -19,6 +25,8 @@ final class StallTimer implements AutoCloseable {
   private static final long MINIMUM_BYTES_PER_TIMEOUT = 256 << 10;
   // The store gets one further timeout for each such amount that it must make durable.
   private static final long SYNCED_BYTES_PER_TIMEOUT = 8 << 20;
+  // The further time for which a large transfer may stall at an endpoint that answers.
+  private static final long BUSY_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final Set<StallTimer> ACTIVE_TIMERS = ConcurrentHashMap.newKeySet();
 
   static {
@@ -35,6 +43,12 @@ final class StallTimer implements AutoCloseable {
     thread.start();
   }
 
+  /** The signs of life of the endpoint of a large transfer. */
+  record Liveness(LongSupplier answeredAtNanos, Runnable startProbe) {}
+
+  private final @Nullable Liveness liveness;
+  private volatile long progressedAtNanos = System.nanoTime();
+  private volatile long stalledMillis;
   private final Thread owner = Thread.currentThread();
   private final Cancellable request;
   private final long timeoutNanos;
@@ -42,7 +56,8 @@ final class StallTimer implements AutoCloseable {
   private volatile boolean isSuspended;
   private long bytesSinceExtension;
 
-  StallTimer(Cancellable request, Duration timeout) {
+  StallTimer(Cancellable request, Duration timeout, @Nullable Liveness liveness) {
+    this.liveness = liveness;
     this.request = request;
     timeoutNanos = timeout.toNanos();
     deadlineNanos = System.nanoTime() + timeoutNanos;
@@ -61,6 +76,7 @@ final class StallTimer implements AutoCloseable {
    * Starts a new timeout, extended for {@code writtenBytes} that the store has yet to make durable.
    */
   void restartTimeout(long writtenBytes) {
+    progressedAtNanos = System.nanoTime();
     deadlineNanos =
         System.nanoTime() + timeoutNanos * (1 + writtenBytes / SYNCED_BYTES_PER_TIMEOUT);
   }
@@ -76,8 +92,11 @@ final class StallTimer implements AutoCloseable {
 
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
+        long suspendedNanos = System.nanoTime() - returnedAtNanos;
         long deadline = deadlineNanos;
-        deadlineNanos = deadline + System.nanoTime() - returnedAtNanos;
+        long progressedAt = progressedAtNanos;
+        deadlineNanos = deadline + suspendedNanos;
+        progressedAtNanos = progressedAt + suspendedNanos;
         isSuspended = false;
         int count = super.read(buffer, offset, length);
         isSuspended = count >= 0;
@@ -94,10 +113,30 @@ final class StallTimer implements AutoCloseable {
     isSuspended = false;
   }
 
+  /** Returns how long the attempt had made no progress when it was cancelled. */
+  long getStalledMillis() {
+    return stalledMillis;
+  }
+
   private void cancelIfStalled() {
-    if (owner.isInterrupted() || (!isSuspended && System.nanoTime() - deadlineNanos > 0)) {
+    long nowNanos = System.nanoTime();
+    if (owner.isInterrupted() || (!isSuspended && checkStall(nowNanos))) {
+      stalledMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - progressedAtNanos);
       request.cancel();
     }
+  }
+
+  /** Returns whether the attempt has timed out, and probes an endpoint that has become silent. */
+  private boolean checkStall(long nowNanos) {
+    if (liveness == null) {
+      return nowNanos - deadlineNanos > 0;
+    }
+    long silentNanos =
+        Math.min(nowNanos - progressedAtNanos, nowNanos - liveness.answeredAtNanos().getAsLong());
+    if (silentNanos > timeoutNanos / 3) {
+      liveness.startProbe().run();
+    }
+    return silentNanos > timeoutNanos * 5 / 3 || nowNanos - deadlineNanos > BUSY_LIMIT_NANOS;
   }
 
   @Override

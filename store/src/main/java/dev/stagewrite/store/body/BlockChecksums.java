@@ -8,13 +8,18 @@ import java.util.zip.CRC32C;
 
 /**
  * Computes the trailer of a body file. The file holds the value, followed by one big-endian CRC32C
- * for each block of it.
+ * for each block of it, XORed with the mask of the body.
  */
 final class BlockChecksums {
   static final int BLOCK_BYTES = 64 * 1024;
   private final CRC32C checksum = new CRC32C();
   private final Buffer trailer = Buffer.buffer();
+  private final int mask;
   private int blockFillBytes;
+
+  BlockChecksums(BodyId body) {
+    mask = body.checksumMask();
+  }
 
   static long computeFileSize(BodyId body) {
     return body.sizeBytes() + Integer.BYTES * ((body.sizeBytes() + BLOCK_BYTES - 1) / BLOCK_BYTES);
@@ -40,7 +45,7 @@ final class BlockChecksums {
   }
 
   private void endBlock() {
-    trailer.appendInt((int) checksum.getValue());
+    trailer.appendInt((int) checksum.getValue() ^ mask);
     checksum.reset();
     blockFillBytes = 0;
   }

@@ -102,6 +102,7 @@ public final class BodyFiles {
     return unreadableBodies;
   }
 
+  @SuppressWarnings("StreamResourceLeak") // The caller reads it in steps, and then closes it.
   DirectoryStream<Path> openDirectory() throws IOException {
     return Files.newDirectoryStream(directory);
   }

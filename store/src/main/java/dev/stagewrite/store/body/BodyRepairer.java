@@ -185,7 +185,7 @@ final class BodyRepairer {
   private void copyBody(BodyId body) throws IOException, ExecutionException, InterruptedException {
     try (PartialFile file =
         new PartialFile(files, environment.directory(), body, WriteHints.DEFAULT)) {
-      BlockChecksums checksums = new BlockChecksums();
+      BlockChecksums checksums = new BlockChecksums(body);
       BodyRange remainder = BodyRange.ofWholeBody(body);
       for (CompletableFuture<Buffer> next = startRead(remainder); next != null; ) {
         CompletableFuture<Buffer> content = next;

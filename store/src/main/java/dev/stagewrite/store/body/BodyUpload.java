@@ -6,6 +6,7 @@ import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkWriter;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -50,7 +51,7 @@ public final class BodyUpload {
   private final CachePolicy cachePolicy;
   private final List<Target> targets = new ArrayList<>();
   private final int majority;
-  private final BlockChecksums checksums = new BlockChecksums();
+  private final BlockChecksums checksums;
   private final ChunkWriter chunks;
   private final Promise<Void> result = Promise.promise();
   private final List<StoreException> failures = new ArrayList<>();
@@ -63,10 +64,12 @@ public final class BodyUpload {
 
   BodyUpload(
       BodyEnvironment environment,
+      BodyId body,
       Map<Integer, BodySink> sinks,
       SlowNodes slowNodes,
       CachePolicy cachePolicy) {
     vertx = environment.vertx();
+    checksums = new BlockChecksums(body);
     chunks = new ChunkWriter(this::sendChunk);
     this.slowNodes = slowNodes;
     this.cachePolicy = cachePolicy;

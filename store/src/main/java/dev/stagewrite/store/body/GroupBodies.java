@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -71,6 +72,12 @@ public final class GroupBodies {
         peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
   }
 
+  public int chooseChecksumMask() {
+    return environment.directory().hasStoreId()
+        ? ThreadLocalRandom.current().nextInt(1, BodyId.CHECKSUM_MASK_LIMIT)
+        : 0;
+  }
+
   public BodyUpload startUpload(BodyId body, WriteHints requestedHints) {
     WriteHints hints =
         body.sizeBytes() < BYPASS_MINIMUM_BYTES
@@ -84,7 +91,7 @@ public final class GroupBodies {
               ? new LocalSink(environment, requireNonNull(files), body, hints)
               : new RemoteSink(environment.client(), member, groupIndex, body, hints));
     }
-    return new BodyUpload(environment, sinks, slowNodes, hints.cachePolicy());
+    return new BodyUpload(environment, body, sinks, slowNodes, hints.cachePolicy());
   }
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */

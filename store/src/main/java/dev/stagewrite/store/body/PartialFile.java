@@ -29,7 +29,7 @@ final class PartialFile implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private final boolean usesDirectIo;
-  private final BlockChecksums checksums = new BlockChecksums();
+  private final BlockChecksums checksums;
   private final Buffer receivedTrailer = Buffer.buffer();
   private @Nullable DirectWriter directWriter;
   private long writtenBytes;
@@ -39,6 +39,7 @@ final class PartialFile implements AutoCloseable {
       throws IOException {
     this.files = files;
     this.body = body;
+    checksums = new BlockChecksums(body);
     usesDirectIo = hints.cachePolicy() == CachePolicy.BYPASS && files.supportsDirectIo();
     directory.requireSpace(body.sizeBytes(), hints.usesReserve());
     path = files.reservePartialFile(body);

@@ -56,7 +56,7 @@ final class RangeReader implements AutoCloseable {
     // Direct I/O accepts only aligned lengths, and reads less at the end of the file.
     buffer.clear().limit((int) roundUp(length, ChunkPool.ALIGNMENT_BYTES));
     readFully(blockChannel, buffer, offset, length);
-    BlockChecksums checksums = new BlockChecksums();
+    BlockChecksums checksums = new BlockChecksums(range.body());
     checksums.addData(buffer);
     ByteBuffer actual = checksums.finishTrailer();
     ByteBuffer expected = ByteBuffer.allocate(actual.remaining());

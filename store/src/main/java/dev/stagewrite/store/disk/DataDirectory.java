@@ -106,7 +106,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private long getFreeBytes() {
+  public long getFreeBytes() {
     try {
       return fileStore.getUsableSpace();
     } catch (IOException e) {

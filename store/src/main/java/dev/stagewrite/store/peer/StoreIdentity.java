@@ -1,8 +1,8 @@
 package dev.stagewrite.store.peer;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -42,7 +42,8 @@ public record StoreIdentity(String secret, List<String> upgradeTokens) {
   }
 
   /** Returns the public id of the store, or an empty string. */
-  @JsonIgnore public String getStoreId() {
+  @JsonIgnore
+  public String getStoreId() {
     return computeHash(secret);
   }
 

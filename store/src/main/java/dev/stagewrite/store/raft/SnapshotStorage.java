@@ -6,7 +6,6 @@ import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.Database;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -106,7 +105,7 @@ final class SnapshotStorage implements StateMachineStorage {
 
   void writeSnapshot(Database database, TermIndex applied) throws IOException {
     Path target = getPath(applied);
-    if (!Files.exists(target)) {
+    if (!DurableFiles.listDirectory(directory).contains(target)) {
       Path temporary = target.resolveSibling(target.getFileName() + ".partial");
       DurableFiles.deleteTree(temporary);
       database.writeCheckpoint(temporary);

@@ -267,6 +267,10 @@ public final class ReplicatedStore implements KeyValueStore {
                         .appendBytes(entry.locator(), (int) offset, (int) length)));
   }
 
+  public long getFreeBytes() {
+    return directory.getFreeBytes();
+  }
+
   private GroupClient getGroupClient(String key) {
     return groupClients.get(topology.getGroupIndex(key));
   }

@@ -52,8 +52,7 @@ public record S3ServerOptions(
       }
     }
     if (!Collections.disjoint(adminTokens, metricsTokens)) {
-      throw new IllegalArgumentException(
-          "STAGEWRITE_METRICS_TOKEN must differ from STAGEWRITE_TOKEN");
+      throw new IllegalArgumentException("STAGEWRITE_READ_TOKEN must differ from STAGEWRITE_TOKEN");
     }
   }
 
@@ -69,7 +68,7 @@ public record S3ServerOptions(
         readKeys(variables, "AWS_", "STAGEWRITE_SECONDARY_"),
         readKeys(variables, "STAGEWRITE_READER_", "STAGEWRITE_SECONDARY_READER_"),
         readTokens(variables, "STAGEWRITE_TOKEN", "STAGEWRITE_SECONDARY_TOKEN"),
-        readTokens(variables, "STAGEWRITE_METRICS_TOKEN", "STAGEWRITE_SECONDARY_METRICS_TOKEN"),
+        readTokens(variables, "STAGEWRITE_READ_TOKEN", "STAGEWRITE_SECONDARY_READ_TOKEN"),
         allowsFaultInjection,
         readPair(variables, "STAGEWRITE_TLS_CERTIFICATE", "STAGEWRITE_TLS_KEY", TlsFiles::new)
             .orElse(null));

@@ -2,6 +2,7 @@ package dev.stagewrite.store.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.store.backend.KeyValueStore;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -14,13 +15,24 @@ import org.jspecify.annotations.Nullable;
  * @param nodeIndex the node that received the value
  * @param epoch that node's session
  * @param number increases within the session
+ * @param checksumMask a random value that is XORed into each block checksum, so that the file of
+ *     another body fails them; 0 in a store without an id, where a node of release 0.1.0 may read
+ *     it
  */
-public record BodyId(int nodeIndex, long epoch, long number, long sizeBytes) {
+public record BodyId(
+    int nodeIndex,
+    long epoch,
+    long number,
+    long sizeBytes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int checksumMask) {
   /** Values up to this size are stored in the log and the database. */
   public static final int INLINE_LIMIT_BYTES = 64 * 1024;
 
   private static final Pattern NAME =
-      Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:-([1-9]\\d{0,8}))?");
+
+  /** The exclusive upper bound of {@code checksumMask}. */
+  public static final int CHECKSUM_MASK_LIMIT = 1_000_000_000;
 
   /** Parses the result of {@link #toName}; empty for any other text. */
   public static Optional<BodyId> parseName(String name) {
@@ -31,7 +43,8 @@ public record BodyId(int nodeIndex, long epoch, long number, long sizeBytes) {
                 Integer.parseInt(matcher.group(1)),
                 Long.parseLong(matcher.group(2)),
                 Long.parseLong(matcher.group(3)),
-                Long.parseLong(matcher.group(4))))
+                Long.parseLong(matcher.group(4)),
+                matcher.group(5) == null ? 0 : Integer.parseInt(matcher.group(5))))
         : Optional.empty();
   }
 
@@ -44,6 +57,13 @@ public record BodyId(int nodeIndex, long epoch, long number, long sizeBytes) {
 
   /** Returns the file name, which is also the locator of the entry. */
   public String toName() {
-    return nodeIndex + "-" + epoch + "-" + number + "-" + sizeBytes;
+    return nodeIndex
+        + "-"
+        + epoch
+        + "-"
+        + number
+        + "-"
+        + sizeBytes
+        + (checksumMask == 0 ? "" : "-" + checksumMask);
   }
 }

@@ -99,10 +99,10 @@ class BodyFilesTest {
   void onlyFirstLongReadsOfLatestUncachedBodiesAreDirect() {
     UncachedBodies bodies = new UncachedBodies();
     for (int number = 0; number <= UncachedBodies.MAXIMUM_BODY_COUNT; number++) {
-      bodies.addBody(new BodyId(0, 1, number, 4 << 20));
+      bodies.addBody(new BodyId(0, 1, number, 4 << 20, 7));
     }
-    BodyId oldest = new BodyId(0, 1, 0, 4 << 20);
-    BodyId body = new BodyId(0, 1, 1, 4 << 20);
+    BodyId oldest = new BodyId(0, 1, 0, 4 << 20, 7);
+    BodyId body = new BodyId(0, 1, 1, 4 << 20, 7);
     assertThat(bodies.claimDirectRead(BodyRange.ofWholeBody(oldest))).isFalse();
     assertThat(bodies.claimDirectRead(new BodyRange(body, 0, PAGE_BYTES))).isFalse();
     assertThat(
@@ -119,8 +119,8 @@ class BodyFilesTest {
 
   /** Most writes end at an aligned offset, so that direct and buffered ones alternate. */
   private BodyId writeBody(byte[] value, CachePolicy cachePolicy) throws IOException {
-    BodyId body = new BodyId(0, 1, bodyCount++, value.length);
-    BlockChecksums checksums = new BlockChecksums();
+    BodyId body = new BodyId(0, 1, bodyCount++, value.length, 7);
+    BlockChecksums checksums = new BlockChecksums(body);
     checksums.addData(ByteBuffer.wrap(value));
     byte[] content = new byte[(int) BlockChecksums.computeFileSize(body)];
     ByteBuffer.wrap(content).put(value).put(checksums.finishTrailer());

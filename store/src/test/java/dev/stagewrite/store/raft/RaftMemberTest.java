@@ -83,7 +83,7 @@ class RaftMemberTest implements BodyListener {
   }
 
   private static byte[] encodeBatch() {
-    BodyId body = new BodyId(0, 1, 0, 1 << 20);
+    BodyId body = new BodyId(0, 1, 0, 1 << 20, 7);
     Entry entry =
         new Entry("key", body.sizeBytes(), "etag", 0, Map.of(), body.toName().getBytes(UTF_8));
     return Codec.encodeBytes(

@@ -184,9 +184,13 @@ class BodyMaintenanceTest {
         });
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(1);
-    for (int node = 0; node < 3; node++) {
-      assertThat(cluster.listBodyFiles(node).get(0).getParent()).hasFileName("partial-bodies");
-    }
+    waitUntil(
+        "only the upload in progress has files",
+        () ->
+            IntStream.range(0, 3)
+                .mapToObj(cluster::listBodyFiles)
+                .flatMap(List::stream)
+                .allMatch(file -> file.getParent().endsWith("partial-bodies")));
     assertThat(
             cluster.<Outcome>runCall(
                 1, store -> slow.commitValue("etag", Map.of(), Condition.NONE)))
@@ -204,7 +208,7 @@ class BodyMaintenanceTest {
         Files.copy(
             committed,
             committed.resolveSibling(
-                new BodyId(0, body.epoch(), body.number() + 1, body.sizeBytes()).toName()));
+                new BodyId(0, body.epoch(), body.number() + 1, body.sizeBytes(), 7).toName()));
     cluster.stopNodes(0);
     assertThat(abandoned).exists();
     cluster.startAll();

@@ -164,7 +164,8 @@ class DamageTest {
     TestCluster.waitUntil(
         "each replica has one snapshot",
         () ->
-            TestCluster.findFiles(cluster.getDirectory(0), ".*/snapshots/[0-9_]+/CHECKSUMS").size()
+            TestCluster.findFiles(cluster.getDirectory(0), ".*/replica/snapshots/[0-9_]+/CHECKSUMS")
+                    .size()
                 == NODE_COUNT);
     writeValues("tail", 17_000);
     writeValues("tail", 17_000);

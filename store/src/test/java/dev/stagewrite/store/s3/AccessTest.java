@@ -22,12 +22,12 @@ class AccessTest extends ServerFixture {
 
   @Test
   void metricsTokenReadsMetricsButInjectsNoFault() throws Exception {
-    URI server = startWith(Map.of("STAGEWRITE_METRICS_TOKEN", "metrics"), true);
+    URI server = startWith(Map.of("STAGEWRITE_READ_TOKEN", "metrics"), true);
     assertThat(sendAdmin(server, "GET", "metrics", "metrics", "").statusCode()).isEqualTo(200);
     assertThat(sendAdmin(server, "GET", "health", "metrics", "").statusCode()).isEqualTo(200);
     assertThat(sendAdmin(server, "PUT", "faults", "metrics", "{}").statusCode()).isEqualTo(403);
     assertThat(sendAdmin(server, "PUT", "faults", "token", "{}").statusCode()).isEqualTo(200);
-    assertThatThrownBy(() -> startWith(Map.of("STAGEWRITE_METRICS_TOKEN", "token"), true))
+    assertThatThrownBy(() -> startWith(Map.of("STAGEWRITE_READ_TOKEN", "token"), true))
         .hasMessageContaining("must differ");
   }
 

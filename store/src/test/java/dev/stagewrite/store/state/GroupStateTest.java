@@ -68,7 +68,7 @@ class GroupStateTest implements BodyListener {
   }
 
   private static BodyId createBody(long number) {
-    return new BodyId(0, EPOCH, number, BODY_BYTES);
+    return new BodyId(0, EPOCH, number, BODY_BYTES, 7);
   }
 
   private static Mutation createPut(long bodyNumber, Condition condition) {
@@ -141,8 +141,8 @@ class GroupStateTest implements BodyListener {
             createBody(0),
             createBody(1),
             createBody(2),
-            new BodyId(0, 99, 0, BODY_BYTES),
-            new BodyId(1, EPOCH, 0, BODY_BYTES));
+            new BodyId(0, 99, 0, BODY_BYTES, 7),
+            new BodyId(1, EPOCH, 0, BODY_BYTES, 7));
     assertThat(bodies.stream().filter(state::isGarbage)).containsExactly(createBody(1));
     applyBatch(new MutationBatch(0, NONCE + 1, 0, 0, 0, List.of()));
     assertThat(bodies.stream().filter(state::isGarbage))

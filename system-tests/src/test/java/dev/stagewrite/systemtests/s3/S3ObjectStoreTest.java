@@ -28,9 +28,11 @@ import dev.stagewrite.store.replication.TcpProxy;
 import dev.stagewrite.systemtests.s3.InProcessStore.Port;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -341,5 +343,40 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void usesOtherEndpointsWhileOneCertificateIsRefused() throws Exception {
+    Path certificate = directory.resolve(root.getName() + ".pem");
+    connectTo(
+        Map.of("STAGEWRITE_TLS_CA", certificate.toString()),
+        openTlsPort(directory.resolve(root.getName() + "-refused.pem")),
+        openTlsPort(certificate));
+    for (int index = 0; index < 4; index++) {
+      assertThat(putText("key" + index, "text", WriteCondition.IF_ABSENT)).isPresent();
+    }
+  }
+
+  @Test
+  void namesObjectWithoutIntactCopy() throws Exception {
+    byte[] content = generateBytes(7_654_321);
+    store.putObject(root.resolve("lost"), Payload.of(content), WriteCondition.NONE);
+    try (Stream<Path> files = Files.walk(directory.resolve("store/groups/0/bodies"))) {
+      Path file =
+          files
+              .filter(path -> path.toString().contains("-" + content.length + "-"))
+              .findAny()
+              .orElseThrow();
+      byte[] stored = Files.readAllBytes(file);
+      // The response has begun when the store reaches this byte.
+      stored[7_000_000] ^= 1;
+      Files.write(file, stored);
+    }
+    assertFailure(
+        ErrorCode.CORRUPT_DATA,
+        root.resolve("lost").toString(),
+        () -> store.readObject(root.resolve("lost")));
+    assertThat(store.readBytes(root.resolve("lost"), null, 0, 100))
+        .isEqualTo(Arrays.copyOf(content, 100));
   }
 }
