@@ -62,7 +62,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns whether a cluster was created in {@code directory}. */
   public static boolean exists(Path directory) {
-    return Files.exists(directory.resolve(DESCRIPTION_FILE));
+    return !Files.notExists(directory.resolve(DESCRIPTION_FILE));
   }
 
   /** Opens an existing cluster without starting anything. */

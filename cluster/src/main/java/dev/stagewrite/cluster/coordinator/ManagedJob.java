@@ -122,6 +122,7 @@ final class ManagedJob implements StageTracker.Owner {
               } finally {
                 entry = entry.withUnfinishedRecoveryCount(0);
               }
+              registerJob();
             });
   }
 

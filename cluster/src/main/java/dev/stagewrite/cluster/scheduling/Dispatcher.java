@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Hands batches to workers: within each job's share, and to idle slots before any prefetch. */
 final class Dispatcher {
+  /** A prefetched batch moves to a slow worker only after it has waited this long. */
+  private static final long SLOW_TARGET_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   private static final Comparator<JobSchedule> JOB_ORDER =
       Comparator.<JobSchedule>comparingInt(job -> job.priority)
           .reversed()
@@ -125,7 +129,8 @@ final class Dispatcher {
 
   /** Moves prefetched batches from the longest queues to idle slots. */
   private void moveWaitingBatches(long nowNanos) {
-    List<WorkerSession> idleWorkers = workers.stream().filter(WorkerSession::hasIdleSlot).toList();
+    List<WorkerSession> idleWorkers =
+        workers.stream().filter(WorkerSession::hasIdleSlot).sorted(WORKER_ORDER).toList();
     if (idleWorkers.isEmpty()) {
       return;
     }
@@ -139,8 +144,11 @@ final class Dispatcher {
         .filter(worker -> worker.countWaiting() > 0 && !worker.isUnresponsive)
         .forEach(sources::add);
     for (WorkerSession target : idleWorkers) {
-      while (target.hasIdleSlot() && !target.isSlow() && !sources.isEmpty()) {
+      while (target.hasIdleSlot() && !sources.isEmpty()) {
         Delivery delivery = sources.element().getLastWaiting();
+        if (target.isSlow() && nowNanos - delivery.assignedAtNanos < SLOW_TARGET_DELAY_NANOS) {
+          break;
+        }
         JobSchedule job = delivery.job;
         if (job != null
             && (!job.canRepeatOn(target)

@@ -37,7 +37,11 @@ final class Preemptor {
           || dispatcher.jobs.stream().anyMatch(other -> other.priority < job.priority)) {
         for (Delivery victim : listCandidates(job, hasTimedOut, nowNanos)) {
           SlotShare victimShare = requireNonNull(victim.job).share;
-          if (isStarved(job) && victimShare.computingCount > victimShare.slotCount) {
+          // A job can lack any slot although no other exceeds its share, if it avoids the idle
+          // workers.
+          if (isStarved(job)
+              && (victimShare.computingCount > victimShare.slotCount
+                  || (hasTimedOut && job.share.computingCount == 0))) {
             preemptDelivery(job, victim, nowNanos);
           }
         }

@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Fragment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -332,12 +333,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         }
       }
     }
-    for (WorkerMessage.OutputSize outputSize : message.outputSizes()) {
-      Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
-      if (delivery != null) {
-        delivery.outputSizeBytes = outputSize.sizeBytes();
-      }
-    }
+
     for (WorkerMessage.Computed computed : message.computed()) {
       Delivery delivery = worker.deliveries.get(computed.assignmentId());
       if (delivery != null) {
@@ -354,6 +350,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         applyReport(delivery, report, nowNanos);
       }
     }
+    applyOutputSizes(worker, message.outputSizes(), nowNanos);
     if (hasQueuedRecoveryWork) {
       // Many batches may have been queued, which must not all go to this worker.
       hasQueuedRecoveryWork = false;
@@ -361,6 +358,19 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
     dispatcher.fillWorker(worker, nowNanos);
     dispatcher.sendDirectives();
+  }
+
+  private static void applyOutputSizes(
+      WorkerSession worker, List<WorkerMessage.OutputSize> outputSizes, long nowNanos) {
+    List<Delivery> slotHolders = new ArrayList<>();
+    for (WorkerMessage.OutputSize outputSize : outputSizes) {
+      Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
+      if (delivery != null) {
+        delivery.outputSizeBytes = outputSize.sizeBytes();
+        slotHolders.add(delivery);
+      }
+    }
+    worker.confirmSlotHolders(slotHolders, nowNanos);
   }
 
   /** Restores the attempts of a worker that was silent, and cancels those that lost meanwhile. */

@@ -50,7 +50,7 @@ final class Speculator {
 
   /** Counts a tick. With many running batches, only some ticks search them for stragglers. */
   void duplicateStragglers(JobSchedule job, long nowNanos) {
-    if (job.isCommitterBehind() || job.stragglerScanDelay-- > 0) {
+    if (job.isCommitterBehind() || job.share.slotCount == 0 || job.stragglerScanDelay-- > 0) {
       return;
     }
     job.stragglerScanDelay = job.attemptsByIndex.size() / SCANNED_BATCHES_PER_TICK;
@@ -117,7 +117,6 @@ final class Speculator {
     boolean isLastAttempt = job.getAttempts(index).size() == CONCURRENT_ATTEMPT_LIMIT - 1;
     return dispatcher.workers.stream()
         .filter(worker -> job.canRepeatOn(worker) && !job.hasAttemptOn(index, worker))
-        .filter(worker -> job.share.preemptedBy == null || job.share.isBelowLimit())
         .min(
             Comparator.<WorkerSession, Boolean>comparing(
                     worker -> isLastAttempt && !job.failures.hasSucceeded(worker))

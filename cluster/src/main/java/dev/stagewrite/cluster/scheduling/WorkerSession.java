@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -151,6 +153,33 @@ final class WorkerSession {
         delivery.job.share.computingCount -= wasComputing ? 1 : 0;
       }
       startWaiting(nowNanos);
+    }
+  }
+
+  /**
+   * Corrects the presumed order of starts from the deliveries that the worker reports in its slots.
+   * Otherwise a job could wait behind an endless batch while it seems to have its share.
+   */
+  void confirmSlotHolders(List<Delivery> holders, long nowNanos) {
+    for (Delivery holder : holders) {
+      Optional<Delivery> overtaken =
+          holder.hasStarted
+              ? Optional.empty()
+              : computing.stream()
+                  .filter(
+                      other -> !Objects.equals(other.job, holder.job) && !holders.contains(other))
+                  .reduce((earlier, later) -> later);
+      overtaken.ifPresent(
+          delivery -> {
+            computing.remove(delivery);
+            delivery.hasStarted = false;
+            if (delivery.job != null) {
+              delivery.job.share.computingCount--;
+            }
+            waiting.remove(holder);
+            waiting.addAll(0, List.of(holder, delivery));
+            startWaiting(nowNanos);
+          });
     }
   }
 

@@ -8,9 +8,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class StagingReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingReader.class);
   private static final int REQUEST_CONCURRENCY = 1024;
+
+  /** Bounds the stored size of the fragment records that are in memory at one time. */
+  private static final int RECORD_BUDGET_BYTES = 16 << 20;
 
   /**
    * Ranges that are read together. A range is encoded by one thread at a time, so this many cores
@@ -114,13 +121,28 @@ public final class StagingReader {
       IntFunction<@Nullable String> generationOfIndex,
       Consumer<Fragment> consumer) {
     int[] batchIndexes = interleaveRanges(indexes);
+    Semaphore budget = new Semaphore(RECORD_BUDGET_BYTES, true);
     getWideParallelism(job)
         .forEachIndex(
             batchIndexes.length,
-            offset ->
-                job.findFragment(
-                        batchIndexes[offset], generationOfIndex.apply(batchIndexes[offset]))
-                    .ifPresent(consumer));
+            offset -> {
+              int batchIndex = batchIndexes[offset];
+              String generation = generationOfIndex.apply(batchIndex);
+              Location location =
+                  job.getStageLayout(job.getPlan().getStageIndex(batchIndex))
+                      .getFragmentRecord(batchIndex, generation);
+              // A record of many files and columns has megabytes, so its size must be known first.
+              Optional<ObjectInfo> info = job.getTable().getStore().headObject(location);
+              if (info.isPresent()) {
+                int permitCount = (int) Math.min(RECORD_BUDGET_BYTES, info.get().sizeBytes());
+                budget.acquireUninterruptibly(permitCount);
+                try {
+                  job.findFragment(batchIndex, generation).ifPresent(consumer);
+                } finally {
+                  budget.release(permitCount);
+                }
+              }
+            });
   }
 
   private int[] interleaveRanges(BitSet indexes) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.FileMetrics;
@@ -19,8 +20,10 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.StagedFile;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
@@ -33,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expressions;
@@ -212,7 +216,40 @@ class CommitterTest {
     Committer successor = new Committer(job);
     successor.recoverStartedRanges();
     assertThat(successor.getMissingIndexes()).isEqualTo(predecessor.getMissingIndexes());
-    assertThat(requests.size()).isLessThan(4000);
+    // The size of each of the 1,499 records outside the finished range takes one more request.
+    assertThat(requests.size() - 1499).isLessThan(4000);
+  }
+
+  @Test
+  void readsFewLargeRecordsAtOneTime() {
+    Job job = openJob("job", true, 0, 24);
+    IntStream.range(0, 24)
+        .forEach(
+            index ->
+                job.startAttempt(index)
+                    .stageFragment(Json.MAPPER.valueToTree("x".repeat(3 << 20))));
+    AtomicInteger readCount = new AtomicInteger();
+    AtomicInteger peakReadCount = new AtomicInteger();
+    ObjectStore store =
+        fixture
+            .openHandle(
+                (operation, location, request) -> {
+                  if (operation == InterceptingObjectStore.Operation.GET
+                      && location.uri().contains("/fragments/")) {
+                    peakReadCount.accumulateAndGet(readCount.incrementAndGet(), Math::max);
+                    Sleeper.SYSTEM.sleep(Duration.ofMillis(50));
+                    readCount.decrementAndGet();
+                  }
+                  return request.get();
+                })
+            .getStore();
+    Committer successor =
+        new Committer(Job.load(Table.at(Environment.of(store), TestTable.LOCATION), "job"));
+
+    successor.recoverStartedRanges();
+
+    assertThat(successor.isComplete()).isTrue();
+    assertThat(peakReadCount.get()).isBetween(1, 5);
   }
 
   @Test

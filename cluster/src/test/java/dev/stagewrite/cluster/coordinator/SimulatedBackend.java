@@ -1,0 +1,202 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.Stage;
+import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.core.job.StageRecord;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.TestTable;
+import dev.stagewrite.query.QueryJobOpener;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.adaptive.StageGraph;
+import dev.stagewrite.query.plan.QueryExplanation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Produces random graphs of stages. A batch's value is the sum of all values of its dependencies,
+ * plus a random number in every third unpublished stage. So the rows of the last stage are equal
+ * exactly if they come from one set of records.
+ */
+final class SimulatedBackend implements JobBackend {
+  static final int RESULT_BATCH_COUNT = 5;
+
+  private static final int RESERVED_BATCH_COUNT = 10_000;
+
+  private final Environment environment;
+
+  SimulatedBackend(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Runs a batch as a worker does. */
+  static WorkerMessage.Report runBatch(Job job, Assignment assignment) {
+    int batchIndex = assignment.batchIndex();
+    int stageIndex = job.getPlan().getStageIndex(batchIndex);
+    Stage stage = job.getPlan().stages().get(stageIndex);
+    ObjectStore store = job.getTable().getStore();
+    boolean isRecovery = assignment.kind() == Assignment.Kind.RECOVERY;
+    long value =
+        stageIndex % 3 == 1 && !stage.isPublished()
+            ? job.getTable().getEnvironment().random().nextLong()
+            : 1;
+    for (int dependency : stage.dependencies()) {
+      int firstIndex = job.getPlan().stages().get(dependency).firstBatchIndex();
+      for (int offset = 0; offset < job.findBatchCount(dependency).orElseThrow(); offset++) {
+        Fragment input = job.findFragment(firstIndex + offset, null).orElseThrow();
+        if (store.headObject(input.files().get(0).location()).isEmpty()) {
+          return job.findFragment(batchIndex, null)
+              .filter(own -> !isRecovery)
+              .map(own -> new WorkerMessage.Report(assignment.id(), own, null, true))
+              .orElseGet(() -> reportLoss(assignment, input.batchIndex(), true));
+        }
+        value += input.producer().longValue();
+      }
+    }
+    if (isRecovery) {
+      Fragment own = job.findFragment(batchIndex, null).orElseThrow();
+      if (own.producer().longValue() != value) {
+        return reportLoss(assignment, batchIndex, false);
+      }
+      store.putObject(own.files().get(0).location(), Payload.of(new byte[1]), WriteCondition.NONE);
+      return new WorkerMessage.Report(assignment.id(), own, null, false);
+    }
+    Attempt attempt = job.startAttempt(batchIndex);
+    TestTable.writeRow(
+        attempt, job.getId() + " " + (batchIndex - stage.firstBatchIndex()) + " " + value);
+    return new WorkerMessage.Report(
+        assignment.id(),
+        attempt.stageFragment(Json.MAPPER.valueToTree(value)).orElse(null),
+        null,
+        false);
+  }
+
+  private static WorkerMessage.Report reportLoss(
+      Assignment assignment, int lostIndex, boolean isRecoverable) {
+    return new WorkerMessage.Report(
+        assignment.id(),
+        null,
+        new Failure(
+            ErrorCode.FRAGMENTS_MISSING,
+            "Exchange data is lost",
+            new Failure.ExchangeLoss(List.of(lostIndex), isRecoverable)),
+        false);
+  }
+
+  @Override
+  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
+
+    JobOpener.Planner planner =
+        head -> {
+          return new JobDefinition(
+              WriteMode.APPEND,
+              SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), WriteMode.APPEND, head),
+              false,
+              true,
+              drawStages(),
+              Json.MAPPER.createObjectNode(),
+              Map.of(),
+              Map.of());
+        };
+    Table table = Table.at(environment, submission.query().table());
+    String jobId = submission.query().jobId();
+
+    JobOpener opener = new JobOpener(table, TestTable.RANGE_SIZE, Duration.ofDays(7));
+    JobOpener.OpenedJob opened = opener.openDerivedJob(jobId, Map.of(), planner);
+    return new QueryJobOpener.Result(opened, opened.isNew(), List.of());
+  }
+
+  private List<StageDefinition> drawStages() {
+    RandomGenerator random = environment.random();
+    List<StageDefinition> stages = new ArrayList<>();
+    Set<Integer> unreadStages = new TreeSet<>();
+    for (int count = 1 + random.nextInt(5); stages.size() < count; ) {
+      List<Integer> dependencies =
+          IntStream.range(0, stages.size()).filter(index -> random.nextBoolean()).boxed().toList();
+      dependencies.forEach(unreadStages::remove);
+      unreadStages.add(stages.size());
+      stages.add(
+          random.nextBoolean()
+              ? StageDefinition.ofAdaptive(List.of(), RESERVED_BATCH_COUNT, dependencies, false)
+              : StageDefinition.ofFixed(
+                  Collections.nCopies(1 + random.nextInt(6), Map.of()), dependencies, false));
+    }
+    stages.add(
+        StageDefinition.ofFixed(
+            Collections.nCopies(RESULT_BATCH_COUNT, Map.of()), List.copyOf(unreadStages), true));
+    return stages;
+  }
+
+  @Override
+  public StageGraph loadGraph(Job job) {
+    return new StageGraph() {
+      @Override
+      public void addFragment(Fragment fragment) {}
+
+      @Override
+      public void resolveStages(IntPredicate isStageComplete) {
+        for (int index = 0; index < job.getPlan().stages().size(); index++) {
+          if (job.getKnownBatchCount(index).isEmpty()
+              && job.getPlan().stages().get(index).dependencies().stream()
+                  .allMatch(isStageComplete::test)) {
+            job.createStageRecord(
+                index,
+                new StageRecord(environment.random().nextInt(5), Json.MAPPER.createObjectNode()));
+          }
+        }
+      }
+
+      @Override
+      public String describeStage(int stageIndex) {
+        return "sum";
+      }
+
+      @Override
+      public boolean isReplicated(int stageIndex) {
+        return stageIndex % 3 != 0;
+      }
+
+      @Override
+      public Optional<String> findEngineVersion() {
+        return Optional.empty();
+      }
+    };
+  }
+
+  @Override
+  public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void checkStagedResult(Job job, Committer committer) {}
+
+  @Override
+  public void close() {}
+}
