@@ -7,7 +7,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
@@ -78,6 +83,42 @@ public record FileMetrics(
   /** Returns the metrics of an unpartitioned file without statistics. */
   public static FileMetrics ofRowCount(long rowCount) {
     return new FileMetrics(rowCount, List.of(), List.of(), List.of());
+  }
+
+  /** Returns the metrics of a manifest entry whose partition follows {@code spec}. */
+  public static FileMetrics ofDataFile(DataFile file, PartitionSpec spec) {
+    List<@Nullable Object> values = new ArrayList<>();
+    spec.fields().forEach(field -> values.add(file.partition().get(values.size(), Object.class)));
+    List<Column> columns = new ArrayList<>();
+    Set<Integer> fieldIds = new TreeSet<>();
+    Stream.of(
+            file.valueCounts(),
+            file.nullValueCounts(),
+            file.nanValueCounts(),
+            file.lowerBounds(),
+            file.upperBounds())
+        .filter(Objects::nonNull)
+        .forEach(valuesById -> fieldIds.addAll(valuesById.keySet()));
+    for (int id : fieldIds) {
+      columns.add(
+          new Column(
+              id,
+              findValue(file.columnSizes(), id),
+              findValue(file.valueCounts(), id),
+              findValue(file.nullValueCounts(), id),
+              findValue(file.nanValueCounts(), id),
+              findValue(file.lowerBounds(), id),
+              findValue(file.upperBounds(), id)));
+    }
+    return new FileMetrics(
+        file.recordCount(),
+        encodePartition(spec, values),
+        columns,
+        Objects.requireNonNullElse(file.splitOffsets(), List.of()));
+  }
+
+  private static <T> @Nullable T findValue(@Nullable Map<Integer, T> values, int fieldId) {
+    return values == null ? null : values.get(fieldId);
   }
 
   Metrics toIcebergMetrics() {

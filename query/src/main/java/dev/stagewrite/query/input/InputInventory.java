@@ -29,6 +29,10 @@ public record InputInventory(Map<String, Entry> inputs) {
   /** One input: its files, or the snapshot of an Iceberg table that has one. */
   public record Entry(List<ObjectInfo> files, @Nullable Long snapshotId) {}
 
+  static Optional<InputInventory> find(Job job) {
+    return FORMAT.findRecord(job.getTable().getStore(), job.getAttachment(ATTACHMENT_NAME));
+  }
+
   Payload toPayload() {
     return Payload.of(FORMAT.encodeRecord(this));
   }
@@ -38,8 +42,7 @@ public record InputInventory(Map<String, Entry> inputs) {
    * each input with new data that the job does not read.
    */
   public static List<String> checkInputs(Job job, Map<String, List<Location>> locationsByName) {
-    Optional<InputInventory> inventory =
-        FORMAT.findRecord(job.getTable().getStore(), job.getAttachment(ATTACHMENT_NAME));
+    Optional<InputInventory> inventory = find(job);
     if (inventory.isEmpty()) {
       return List.of(
           "The plan of job '"

@@ -1,9 +1,8 @@
 package dev.stagewrite.query.inspect;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.status.JobInspector;
@@ -16,25 +15,24 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.IcebergSource;
-import dev.stagewrite.query.input.InputFetcher;
-import dev.stagewrite.query.input.InputFile;
-import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.inspect.FileVerifier.RecordedFile;
-import dev.stagewrite.query.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -47,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableVerifier {
   private static final int REPORTED_PROBLEM_COUNT = 100;
-  private static final long GROUP_SIZE_BYTES = 32 << 20;
 
   private final Environment environment;
 
@@ -80,19 +77,31 @@ public final class TableVerifier {
     }
     Schema schema = IcebergSource.getSchema(head.metadata(), snapshot);
     // First, so that a job without a query or with changed inputs fails before the table is read.
-    RowChecksum expectedRows = shouldRerun ? rerunQuery(Job.load(table, jobId), schema) : null;
+    RowChecksum expectedRows =
+        shouldRerun
+            ? QueryRerun.computeChecksum(
+                Job.load(table, jobId),
+                PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns())
+            : null;
 
-    List<RecordedFile> files = readRecordedFiles(head.metadata(), snapshot, problems::add);
-    FileVerifier verifier = new FileVerifier(environment, schema, files, problems::add);
+    FileVerifier verifier =
+        new FileVerifier(environment, schema, head.metadata().schemas(), problems::add);
     Location jobPrefix = table.getLayout().getDataPrefix().resolve(jobId);
-    Map<Boolean, List<RecordedFile>> filesByOrigin =
-        files.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    file -> jobPrefix.relativize(file.location()).isPresent()));
-    RowChecksum jobRows = verifyFiles(verifier, requireNonNull(filesByOrigin.get(true)));
-    RowChecksum allRows =
-        jobRows.addRows(verifyFiles(verifier, requireNonNull(filesByOrigin.get(false))));
+    Map<Location, Long> fileSizes = new ConcurrentHashMap<>();
+    Map<Boolean, RowChecksum> rowsByOrigin = new ConcurrentHashMap<>();
+    forEachFile(
+        streamRecordedFiles(head.metadata(), snapshot, problems::add).iterator(),
+        (engine, file) -> {
+          if (fileSizes.put(file.location(), file.sizeBytes()) != null) {
+            problems.add(file.location() + " is listed twice");
+          }
+          rowsByOrigin.merge(
+              jobPrefix.relativize(file.location()).isPresent(),
+              verifier.verifyFile(engine, file),
+              RowChecksum::addRows);
+        });
+    RowChecksum jobRows = rowsByOrigin.getOrDefault(true, RowChecksum.EMPTY);
+    RowChecksum allRows = jobRows.addRows(rowsByOrigin.getOrDefault(false, RowChecksum.EMPTY));
 
     String recordedRowCount = snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
     if (problems.isEmpty() && !String.valueOf(allRows.rowCount()).equals(recordedRowCount)) {
@@ -116,8 +125,8 @@ public final class TableVerifier {
     return new VerificationReport(
         location,
         snapshot.sequenceNumber(),
-        files.size(),
-        files.stream().mapToLong(RecordedFile::sizeBytes).sum(),
+        fileSizes.size(),
+        fileSizes.values().stream().mapToLong(Long::longValue).sum(),
         allRows.rowCount(),
         allRows.formatHashSum(),
         expectedRows == null
@@ -128,63 +137,43 @@ public final class TableVerifier {
         problems.stream().sorted().limit(REPORTED_PROBLEM_COUNT).toList());
   }
 
-  private static RowChecksum rerunQuery(Job job, Schema schema) {
-    QueryPlan plan = QueryPlan.of(job);
-    InputFetcher fetcher =
-        new InputFetcher(
-            job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot(), job::getAttachment);
-    List<FetchedInput> inputs = new ArrayList<>();
-    try (Engine engine =
-        plan.session()
-            .openEngine(
-                ScratchDirectory.getDefaultRoot(), Runtime.getRuntime().availableProcessors())) {
-      for (PinnedInput input : plan.readInputs(job)) {
-        // All columns, so that the result does not depend on the planner's analysis of those that
-        // are read.
-        inputs.add(fetcher.fetchInput(input, input.listColumnNames()));
-        inputs.get(inputs.size() - 1).attachView(engine);
-      }
-      return RowChecksum.compute(
-          engine, plan.sql(), PinnedInput.ofIceberg("t", schema, List.of()).columns());
-    } finally {
-      inputs.forEach(FetchedInput::close);
-    }
-  }
-
-  private List<RecordedFile> readRecordedFiles(
+  /** Holds the entries of one manifest at a time. */
+  private Stream<RecordedFile> streamRecordedFiles(
       TableMetadata metadata, Snapshot snapshot, Consumer<String> problems) {
-    List<ManifestDescriptor> manifests =
-        readMetadata(() -> SnapshotFiles.readManifestList(environment.store(), snapshot), problems)
-            .orElse(List.of());
-    return environment
-        .parallelism()
-        .map(
-            manifests,
-            manifest ->
-                readMetadata(() -> readManifestEntries(metadata, manifest), problems)
-                    .orElse(List.of()))
+    return readMetadata(
+            () -> SnapshotFiles.readManifestList(environment.store(), snapshot), problems)
+        .orElse(List.of())
         .stream()
-        .flatMap(List::stream)
-        .toList();
+        .flatMap(
+            manifest ->
+                readMetadata(() -> readManifestEntries(metadata, snapshot, manifest), problems)
+                    .orElse(List.of())
+                    .stream());
   }
 
   private List<RecordedFile> readManifestEntries(
-      TableMetadata metadata, ManifestDescriptor manifest) {
+      TableMetadata metadata, Snapshot snapshot, ManifestDescriptor manifest) {
     byte[] content = environment.store().readObject(manifest.location());
     DataFileChecksums checksums =
         DataFileChecksums.read(environment.store(), manifest.location(), content);
+    PartitionSpec spec =
+        metadata
+            .spec(manifest.specId())
+            .toUnbound()
+            .bind(IcebergSource.getSchema(metadata, snapshot), true);
     List<RecordedFile> files = new ArrayList<>();
     SnapshotFiles.forEachLiveFile(
         manifest,
         content,
-        metadata.spec(manifest.specId()),
+        spec,
         file ->
             files.add(
                 new RecordedFile(
                     Location.parse(file.location()),
                     file.fileSizeInBytes(),
-                    file.recordCount(),
-                    checksums.getCrc32c(file))));
+                    checksums.getCrc32c(file),
+                    spec,
+                    FileMetrics.ofDataFile(file, spec))));
     return files;
   }
 
@@ -200,31 +189,32 @@ public final class TableVerifier {
     }
   }
 
-  private RowChecksum verifyFiles(FileVerifier verifier, List<RecordedFile> files) {
-    Queue<List<InputFile>> groups =
-        new ConcurrentLinkedQueue<>(
-            InputSplitter.combineFiles(
-                files.stream()
-                    .map(file -> new InputFile(file.location(), file.sizeBytes(), null))
-                    .toList(),
-                GROUP_SIZE_BYTES));
-    AtomicReference<RowChecksum> total = new AtomicReference<>(RowChecksum.EMPTY);
+  private void forEachFile(Iterator<RecordedFile> files, BiConsumer<Engine, RecordedFile> action) {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Supplier<Optional<RecordedFile>> nextFile =
+        () -> {
+          synchronized (files) {
+            return !isStopped.get() && files.hasNext()
+                ? Optional.of(files.next())
+                : Optional.empty();
+          }
+        };
     environment
         .parallelism()
         .forEachIndex(
-            files.isEmpty()
-                ? 0
-                : Math.min(groups.size(), Runtime.getRuntime().availableProcessors()),
+            Runtime.getRuntime().availableProcessors(),
             slot -> {
+              Optional<RecordedFile> file = nextFile.get();
+              if (file.isEmpty()) {
+                return;
+              }
               try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
-                for (List<InputFile> group = groups.poll(); group != null; group = groups.poll()) {
-                  total.accumulateAndGet(verifier.verifyFiles(engine, group), RowChecksum::addRows);
+                for (; file.isPresent(); file = nextFile.get()) {
+                  action.accept(engine, file.get());
                 }
               } finally {
-                // After a failure, this stops the other threads.
-                groups.clear();
+                isStopped.set(true);
               }
             });
-    return requireNonNull(total.get());
   }
 }

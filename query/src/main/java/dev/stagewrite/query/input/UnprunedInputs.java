@@ -1,0 +1,59 @@
+package dev.stagewrite.query.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/** Opens the inputs of a planned job again, with the files that its plan pruned. */
+public final class UnprunedInputs {
+  private final Job job;
+  private final Map<String, InputInventory.Entry> entries;
+
+  public UnprunedInputs(Job job) {
+    this.job = job;
+    entries = InputInventory.find(job).map(InputInventory::inputs).orElse(Map.of());
+  }
+
+  /** Returns empty for CSV, which is never pruned, and for an input that has no inventory. */
+  public Optional<InputSource> openInput(String name) {
+    InputInventory.Entry entry = entries.get(name);
+    if (entry == null
+        || (entry.snapshotId() == null
+            && entry.files().stream().allMatch(file -> CsvSource.isCsv(file.location())))) {
+      return Optional.empty();
+    }
+    Environment environment = job.getTable().getEnvironment();
+    List<Location> locations =
+        Json.decodeValue(
+                job.getPlan().options().getOrDefault("inputs", "{}").getBytes(UTF_8),
+                JsonNode.class)
+            .path(name)
+            .valueStream()
+            .map(
+                location ->
+                    Json.MAPPER.convertValue(location, Location.class).removeTrailingSlash())
+            .toList();
+    if (entry.snapshotId() == null) {
+      return Optional.of(
+          new ParquetSource(environment, name, locations, entry.files(), ReadOptions.DEFAULT));
+    }
+    TableMetadata metadata = new InputLocator(environment).locateInput(name, locations).metadata();
+    Snapshot snapshot = metadata == null ? null : metadata.snapshot(entry.snapshotId());
+    if (metadata == null || snapshot == null) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' read snapshot %d of input '%s', which %s no longer has",
+          job.getId(), entry.snapshotId(), name, locations);
+    }
+    return Optional.of(new IcebergSource(environment, name, locations.get(0), metadata, snapshot));
+  }
+}

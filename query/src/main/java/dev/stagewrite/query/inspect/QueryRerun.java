@@ -1,0 +1,104 @@
+package dev.stagewrite.query.inspect;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.UnprunedInputs;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Runs the query of a job on one engine, and shares as little with the job as it can: no stages,
+ * pruning, statistics, ENUM columns or Java scan.
+ */
+final class QueryRerun {
+  /** Without these, joins and IN lists take quadratic time, and unreadable columns are read. */
+  private static final Set<String> REQUIRED_OPTIMIZERS =
+      Set.of(
+          "filter_pushdown", "join_order", "build_side_probe_side", "in_clause", "unused_columns");
+
+  private QueryRerun() {}
+
+  static RowChecksum computeChecksum(Job job, List<Column> columns) {
+    QueryPlan plan = QueryPlan.of(job);
+    UnprunedInputs unprunedInputs = new UnprunedInputs(job);
+    InputFetcher fetcher =
+        new InputFetcher(job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot());
+    List<FetchedInput> inputs = new ArrayList<>();
+    try (Engine engine =
+        plan.session().openEngine(EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()))) {
+      for (PinnedInput plannedInput : plan.readInputs(job)) {
+        Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());
+        PinnedInput input =
+            source
+                .map(opened -> plannedInput.withFiles(opened.pinInput(List.of()).files()))
+                .orElse(plannedInput);
+        Set<String> columnNames = new HashSet<>(input.listColumnNames());
+        source.ifPresent(opened -> columnNames.removeIf(name -> !isReadable(opened, name)));
+        inputs.add(
+            fetcher.fetchInput(
+                input.withFilters(List.of()),
+                columnNames,
+                file -> Optional.of(readFooter(job, file))));
+        inputs.get(inputs.size() - 1).attachView(engine);
+      }
+      String sql = EngineGuards.rewriteSql(engine, plan.sql());
+      List<String> optimizers = engine.query("FROM duckdb_optimizers()", row -> row.getString(1));
+      optimizers.removeAll(REQUIRED_OPTIMIZERS);
+      engine.execute(EngineGuards.formatSettings(sql, optimizers));
+      if (engine
+          .query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2))
+          .get(0)
+          .contains("BLOCKWISE_NL_JOIN")) {
+        // Only this finds a join key that is repeated in each branch of an OR.
+        optimizers.remove("expression_rewriter");
+        engine.execute(EngineGuards.formatSettings(sql, optimizers));
+      }
+      return RowChecksum.compute(engine, sql, columns);
+    } finally {
+      inputs.forEach(FetchedInput::close);
+    }
+  }
+
+  private static boolean isReadable(InputSource source, String columnName) {
+    try {
+      source.checkColumns(Set.of(columnName));
+      return true;
+    } catch (StagewriteException e) {
+      return false;
+    }
+  }
+
+  private static ParquetFooter readFooter(Job job, InputFile file) {
+    return removeStatistics(
+        ParquetFooter.read(
+            job.getTable().getStore(),
+            file.attachmentName() == null
+                ? file.location()
+                : job.getAttachment(file.attachmentName()),
+            file.etag(),
+            file.sizeBytes()));
+  }
+
+  /** Changes {@code footer} so that a reader can only decode the values, and returns it. */
+  static ParquetFooter removeStatistics(ParquetFooter footer) {
+    footer.getMetadata().getRow_groups().stream()
+        .flatMap(rowGroup -> rowGroup.getColumns().stream())
+        .forEach(chunk -> chunk.getMeta_data().unsetStatistics());
+    return footer;
+  }
+}
