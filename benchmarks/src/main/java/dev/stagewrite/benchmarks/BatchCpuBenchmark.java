@@ -19,7 +19,7 @@ import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.output.FileOptions;
 import dev.stagewrite.query.output.ResultWriter;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -17,7 +17,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

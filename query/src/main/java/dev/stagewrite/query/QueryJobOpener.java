@@ -6,6 +6,8 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.input.InputInventory;
+import dev.stagewrite.query.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Opens, resumes or restarts the job of a query. */
@@ -14,7 +16,7 @@ public final class QueryJobOpener {
    * An opened job.
    *
    * @param isNew whether this call wrote the job's plan, so that no batch of it has run
-   * @param warnings what the user must know about a resumed job's inputs
+   * @param warnings what the user must know about the job's inputs
    */
   public record Result(JobOpener.OpenedJob opened, boolean isNew, List<String> warnings) {}
 
@@ -35,7 +37,7 @@ public final class QueryJobOpener {
             ? opener.restartJob(request.jobId(), request.toOptions(), planner)
             : opener.openDerivedJob(request.jobId(), request.toOptions(), planner);
     Job job = opened.job();
-    if (job == null || opened.isNew()) {
+    if (job == null) {
       return new Result(opened, opened.isNew(), List.of());
     }
     if (opened.state().status() == JobState.Status.COMMITTING) {
@@ -43,6 +45,10 @@ public final class QueryJobOpener {
       job.getStateMachine().resolveState();
       return openJob(environment, request, false, planner);
     }
-    return new Result(opened, false, InputInventory.checkInputs(job, request.inputs()));
+    List<String> warnings = new ArrayList<>(QueryPlan.of(job).report().warnings());
+    if (!opened.isNew()) {
+      warnings.addAll(InputInventory.checkInputs(job, request.inputs()));
+    }
+    return new Result(opened, opened.isNew(), warnings);
   }
 }

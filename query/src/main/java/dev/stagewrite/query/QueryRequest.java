@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param checks SQL texts that are evaluated on the result before it is published
  * @param properties the table properties that the commit sets; an empty value removes one
  * @param sortBy the terms of the table's new sort order; empty removes it, and null keeps it
+ * @param broadcastLimitBytes the largest decoded size of a broadcast; null chooses the default
+ * @param isAdaptive false fixes all batches when the job is opened, with at most one barrier where
+ *     the query allows that; null means true
  */
 public record QueryRequest(
     String jobId,
@@ -44,7 +47,9 @@ public record QueryRequest(
     long targetFileSizeBytes,
     List<String> checks,
     Map<String, String> properties,
-    @Nullable String sortBy) {
+    @Nullable String sortBy,
+    @Nullable Long broadcastLimitBytes,
+    @Nullable Boolean isAdaptive) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -88,6 +93,8 @@ public record QueryRequest(
         DEFAULT_TARGET_FILE_SIZE_BYTES,
         List.of(),
         Map.of(),
+        null,
+        null,
         null);
   }
 
@@ -136,6 +143,16 @@ public record QueryRequest(
     return copyWith(options -> options.sortBy = value);
   }
 
+  /** Returns a copy with another {@code broadcastLimitBytes}. */
+  public QueryRequest withBroadcastLimitBytes(@Nullable Long value) {
+    return copyWith(options -> options.broadcastLimitBytes = value);
+  }
+
+  /** Returns a copy with another {@code isAdaptive}. */
+  public QueryRequest withAdaptive(boolean value) {
+    return copyWith(options -> options.isAdaptive = value);
+  }
+
   /** Parses {@code timeZone}, whose letter case the engine ignores. */
   public ZoneId parseTimeZone() {
     String id =
@@ -168,6 +185,8 @@ public record QueryRequest(
     private List<String> checks = checks();
     private Map<String, String> properties = properties();
     private @Nullable String sortBy = sortBy();
+    private @Nullable Long broadcastLimitBytes = broadcastLimitBytes();
+    private @Nullable Boolean isAdaptive = isAdaptive();
 
     QueryRequest toRequest() {
       return new QueryRequest(
@@ -183,7 +202,9 @@ public record QueryRequest(
           targetFileSizeBytes,
           checks,
           properties,
-          sortBy);
+          sortBy,
+          broadcastLimitBytes,
+          isAdaptive);
     }
   }
 

@@ -16,7 +16,7 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.output.ParquetImporter;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,7 +79,7 @@ final class OpenCommand implements Callable<Integer> {
     Table table = query.getTable().openTable();
     JobOpener.OpenedJob opened =
         batchCount == null && schemaFile == null
-            ? openQueryJob(table.getEnvironment(), query.toRequest())
+            ? openQueryJob(table.getEnvironment(), query.toRequest().withAdaptive(false))
             : openFileJob(table);
     Job job = opened.job();
     if (job == null) {

@@ -89,8 +89,15 @@ public final class QueryOptions {
   @Option(
       names = "--split-input",
       paramLabel = "NAME",
-      description = "The input to divide into batches (default: the largest).")
+      description = "Divides only this input into batches, and broadcasts the others.")
   private @Nullable String splitInput;
+
+  @Option(
+      names = "--broadcast-limit",
+      paramLabel = "SIZE",
+      description =
+          "The largest decoded join input that is broadcast (default 256MB); 0 partitions every equi-join.")
+  private @Nullable String broadcastLimit;
 
   @Option(
       names = "--time-zone",
@@ -131,6 +138,7 @@ public final class QueryOptions {
         .withPartitionBy(getPartitionFields())
         .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
         .withSplitInput(splitInput)
+        .withBroadcastLimitBytes(broadcastLimit == null ? null : Units.parseSize(broadcastLimit))
         .withTimeZone(timeZone)
         .withChecks(checks)
         .withProperties(properties)
@@ -162,7 +170,8 @@ public final class QueryOptions {
 
   /** Returns whether any option that only a query job understands was given. */
   boolean hasQueryOptions() {
-    return Stream.of(sql, sqlFile, batchSize, targetFileSize, splitInput).anyMatch(Objects::nonNull)
+    return Stream.of(sql, sqlFile, batchSize, targetFileSize, splitInput, broadcastLimit)
+            .anyMatch(Objects::nonNull)
         || !inputs.isEmpty()
         || !checks.isEmpty()
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);

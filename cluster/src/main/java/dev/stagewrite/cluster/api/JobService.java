@@ -1,7 +1,7 @@
 package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

@@ -17,7 +17,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -10,7 +10,7 @@ import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
 
 /**

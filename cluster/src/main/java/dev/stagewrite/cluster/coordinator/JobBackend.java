@@ -7,7 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

@@ -18,7 +18,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;

@@ -8,9 +8,9 @@ import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
 import dev.stagewrite.query.inspect.StagedResultChecker;
-import dev.stagewrite.query.plan.PlanningEngineCache;
-import dev.stagewrite.query.plan.QueryExplanation;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.PlanningEngineCache;
+import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.query.planner.QueryPlanner;
 
 /** Produces jobs from SQL queries. */
 final class QueryBackend implements JobBackend {

@@ -11,7 +11,7 @@ import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -26,7 +26,7 @@ import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
-import dev.stagewrite.query.plan.QueryExplanation;
+import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -7,15 +7,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.input.FirstRankWindow;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A SELECT statement that is bound against empty tables with the columns of its inputs. */
 public final class BoundQuery {
@@ -28,9 +26,7 @@ public final class BoundQuery {
   public BoundQuery(Engine engine, SelectStatement statement, Map<String, List<Column>> inputs) {
     this.engine = engine;
     this.statement = statement;
-    // By default a correlated subquery is bound as several CTEs, which hide that it runs for each
-    // outer row.
-    engine.execute("SET delim_join_as_cte = false");
+
     inputs.forEach(this::createTable);
     plan = PlanJson.requireSuccess(bindStatement()).path("plans").path(0);
     for (JsonNode node : PlanJson.listObjects(plan)) {
@@ -101,78 +97,42 @@ public final class BoundQuery {
     }
   }
 
-  /**
-   * Returns the window that keeps only the first rows of {@code splitInput}, if nothing else reads
-   * that input.
-   */
-  public Optional<FirstRankWindow> findFirstRankWindow(String splitInput) {
-    return new FirstRankFinder(plan, splitInput, requireNonNull(scannedInputs.get(splitInput)))
-        .findWindow();
-  }
-
-  /**
-   * Returns, by input name, the text columns among {@code columnsRead} that a batch may give one
-   * ENUM type with sorted labels. The result of the query is the same for any subset of them.
-   */
-  public Map<String, Set<String>> findEnumCandidates(Map<String, Set<String>> columnsRead) {
-    return statement.inspectsTypes()
-        ? Map.of()
-        : new EnumCandidateFinder(plan, scannedInputs, this::bindWithColumns)
-            .findCandidates(columnsRead);
-  }
-
   /** Returns the names of the inputs that the query scans. */
   public Set<String> getScannedInputs() {
     return scannedInputs.keySet();
   }
 
   /**
-   * Classifies the query for a division of the input {@code splitInput}; null means that no input
-   * can be divided.
+   * Returns the columns that DuckDB's optimizer keeps, by input name; all if its plan is
+   * unreadable.
    */
-  public Analysis analyzeSplit(@Nullable String splitInput) {
-    Findings findings = new Findings(scannedInputs, splitInput);
-    if (splitInput == null) {
-      findings.markGlobal("no input");
-    }
-    if (statement.volatileArgument() != null) {
-      findings.markGlobal(statement.volatileArgument() + "() in the arguments of a table function");
-    }
-    try {
-      new PlanWalker(findings, new FilterExtractor(engine), plan).visitPlan();
-    } catch (UnknownPlanException e) {
-      findings.markUnknown(String.valueOf(e.getMessage()));
-    }
-    if (findings.hasUnreadColumns()) {
-      addScannedColumns(findings);
-    }
-    return findings.toAnalysis();
-  }
-
-  /**
-   * Adds the columns that DuckDB's optimizer keeps. A batch sees NULL for a column that is not
-   * read, so two independent analyses must agree that it is unused.
-   */
-  void addScannedColumns(Findings findings) {
+  public Map<String, Set<String>> findColumnsRead() {
     JsonNode optimizedPlan;
     // The tables are empty, so their statistics would remove scans.
-    engine.execute("SET disabled_optimizers = 'statistics_propagation,empty_result_pullup'");
+    engine.disableOptimizers(List.of("statistics_propagation", "empty_result_pullup"));
     try {
       optimizedPlan =
           PlanJson.serializeSql(
               engine, "json_serialize_plan", statement.sql(), ", optimize := true");
     } finally {
-      engine.execute("SET disabled_optimizers = ''");
+      engine.disableOptimizers(List.of());
     }
-    if (optimizedPlan.path("error").asBoolean()) {
-      findings.useAllColumns();
-      return;
-    }
-    for (JsonNode node : PlanJson.listObjects(optimizedPlan)) {
-      String tableName = PlanJson.getTableName(node);
-      if (scannedInputs.containsKey(tableName)) {
-        findings.useColumns(tableName, PlanJson.listColumnIndexes(node));
-      }
-    }
+    Map<String, Set<String>> columnsRead = new TreeMap<>();
+    scannedInputs.forEach(
+        (name, columns) -> {
+          Set<Integer> indexes =
+              PlanJson.listObjects(optimizedPlan).stream()
+                  .filter(node -> PlanJson.getTableName(node).equals(name))
+                  .flatMap(node -> PlanJson.listColumnIndexes(node).stream())
+                  .collect(Collectors.toSet());
+          columnsRead.put(
+              name,
+              IntStream.range(0, columns.size())
+                  .filter(
+                      index -> optimizedPlan.path("error").asBoolean() || indexes.contains(index))
+                  .mapToObj(index -> columns.get(index).name())
+                  .collect(Collectors.toCollection(TreeSet::new)));
+        });
+    return columnsRead;
   }
 }

@@ -4,19 +4,14 @@ import dev.stagewrite.core.StagewriteException;
 import java.util.Set;
 
 /** Says which of DuckDB's functions a query may call, and which are volatile. */
-final class FunctionRules {
+public final class FunctionRules {
   /** Table functions that compute their rows from their arguments alone. */
   static final Set<String> TABLE_FUNCTIONS =
       Set.of("range", "generate_series", "unnest", "repeat", "json_each", "json_tree");
 
   /** Functions whose result differs between calls. */
-  static final Set<String> VOLATILE_FUNCTIONS =
+  public static final Set<String> VOLATILE_FUNCTIONS =
       Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid", "reservoir_quantile");
-
-  /** Functions of their arguments' types. Binding removes those arguments from the plan. */
-  static final Set<String> TYPE_FUNCTIONS =
-      Set.of(
-          "typeof", "pg_typeof", "get_type", "can_cast_implicitly", "cast_to_type", "replace_type");
 
   /** Functions that read the clock. A job's session replaces them with macros of the same names. */
   static final Set<String> CLOCK_FUNCTIONS =

@@ -15,7 +15,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** Reads the JSON forms of DuckDB's syntax trees and bound plans. */
-final class PlanJson {
+public final class PlanJson {
   /** Allows for about 1,000 nested expressions, DuckDB's own limit. */
   private static final int MAXIMUM_NESTING_DEPTH = 3000;
 
@@ -34,9 +34,13 @@ final class PlanJson {
    * error.
    */
   static JsonNode serializeSql(Engine engine, String function, String sql, String options) {
-    String call =
-        "SELECT %s(%s, skip_null := true, skip_empty := true%s)::VARCHAR"
-            .formatted(function, Sql.quoteLiteral(sql), options);
+    return callSerializer(
+        engine, function, sql, ", skip_null := true, skip_empty := true" + options);
+  }
+
+  private static JsonNode callSerializer(
+      Engine engine, String function, String sql, String options) {
+    String call = "SELECT %s(%s%s)::VARCHAR".formatted(function, Sql.quoteLiteral(sql), options);
     try {
       return MAPPER.readTree(engine.query(call, row -> row.getString(1)).get(0));
     } catch (JsonProcessingException e) {
@@ -48,8 +52,13 @@ final class PlanJson {
     }
   }
 
+  /** Returns the syntax trees of {@code sql}. The result may describe an error. */
+  public static JsonNode parseSql(Engine engine, String sql) {
+    return callSerializer(engine, "json_serialize_sql", sql, ", skip_default := true");
+  }
+
   /** Returns {@code result}, or throws the error that it describes. */
-  static JsonNode requireSuccess(JsonNode result) {
+  public static JsonNode requireSuccess(JsonNode result) {
     if (result.path("error").asBoolean()) {
       throw StagewriteException.ofInvalidInput(
           "%s: %s",
@@ -61,7 +70,7 @@ final class PlanJson {
     return result;
   }
 
-  static String getType(JsonNode node) {
+  public static String getType(JsonNode node) {
     return node.path("type").asText();
   }
 
@@ -87,12 +96,12 @@ final class PlanJson {
         .toList();
   }
 
-  static List<JsonNode> listElements(JsonNode array) {
+  public static List<JsonNode> listElements(JsonNode array) {
     return array.valueStream().toList();
   }
 
   /** Returns all objects in a tree, the root included. */
-  static List<JsonNode> listObjects(JsonNode root) {
+  public static List<JsonNode> listObjects(JsonNode root) {
     List<JsonNode> objects = new ArrayList<>();
     Deque<JsonNode> pendingNodes = new ArrayDeque<>(List.of(root));
     while (!pendingNodes.isEmpty()) {

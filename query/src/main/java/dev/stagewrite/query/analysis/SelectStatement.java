@@ -3,9 +3,9 @@ package dev.stagewrite.query.analysis;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One SELECT statement whose syntax stays within the sandbox. It is checked before it is bound,
@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql the text without a byte order mark or terminator; it ends in a newline, so it can be
  *     put in parentheses
- * @param volatileArgument a volatile function that the arguments of a table function call
- * @param inspectsTypes whether it calls a function of its arguments' types
+ * @param hasCollation whether it has a COLLATE clause
+ * @param hasFramedRowNumber whether it calls {@code row_number()} with a ROWS frame
  */
-public record SelectStatement(
-    String sql, @Nullable String volatileArgument, boolean inspectsTypes) {
+public record SelectStatement(String sql, boolean hasCollation, boolean hasFramedRowNumber) {
   /** The maximum length of the SQL text, in UTF-16 code units. */
   public static final int MAXIMUM_LENGTH = 1_000_000;
 
@@ -41,22 +40,27 @@ public record SelectStatement(
       throw StagewriteException.ofInvalidInput(
           "The SQL must be exactly one SELECT statement (a PIVOT must list its values with IN)");
     }
-    String volatileArgument = null;
-    boolean inspectsTypes = false;
-    for (JsonNode node : PlanJson.listObjects(tree)) {
-      checkNode(node);
-      inspectsTypes |= FunctionRules.TYPE_FUNCTIONS.contains(getFunctionName(node));
-      if (PlanJson.getType(node).equals("TABLE_FUNCTION")) {
-        volatileArgument =
-            PlanJson.listObjects(node).stream()
-                .map(SelectStatement::getFunctionName)
-                .filter(FunctionRules.VOLATILE_FUNCTIONS::contains)
-                .findFirst()
-                .orElse(volatileArgument);
-      }
-    }
+    List<JsonNode> nodes = PlanJson.listObjects(tree);
+    nodes.forEach(SelectStatement::checkNode);
     return new SelectStatement(
-        removeTerminator(engine, sql) + "\n", volatileArgument, inspectsTypes);
+        removeTerminator(engine, sql) + "\n",
+        nodes.stream()
+            .anyMatch(
+                node -> node.has("collation") || node.path("alias").asText().equals("collation")),
+        nodes.stream().anyMatch(SelectStatement::isFramedRowNumber));
+  }
+
+  /**
+   * Returns whether {@code node} has the form in which DuckDB prints the row numbers that it adds.
+   */
+  public static boolean isFramedRowNumber(JsonNode node) {
+    return getFunctionName(node).equals("row_number")
+        && node.path("end").asText().equals("CURRENT_ROW_ROWS");
+  }
+
+  /** Returns this statement with the equivalent text {@code newSql}. */
+  public SelectStatement withSql(String newSql) {
+    return new SelectStatement(newSql, hasCollation, hasFramedRowNumber);
   }
 
   private static void checkNode(JsonNode node) {

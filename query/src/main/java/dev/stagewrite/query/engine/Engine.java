@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -148,6 +149,11 @@ public final class Engine implements AutoCloseable {
     } catch (SQLException e) {
       throw toException(e);
     }
+  }
+
+  /** Turns off the optimizers {@code names} for all later queries, and all others on. */
+  public void disableOptimizers(Collection<String> names) {
+    execute("SET disabled_optimizers = " + Sql.quoteLiteral(String.join(",", names)));
   }
 
   /** Runs a query and returns all of its rows. */

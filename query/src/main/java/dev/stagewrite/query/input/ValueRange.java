@@ -46,7 +46,7 @@ public record ValueRange(
   }
 
   /** Returns a range that covers both ranges. */
-  ValueRange mergeWith(ValueRange other) {
+  public ValueRange mergeWith(ValueRange other) {
     boolean hasNull = mayHaveNull || other.mayHaveNull;
     if (!mayHaveValue || !other.mayHaveValue) {
       ValueRange values = mayHaveValue ? this : other;

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param engineVersion the DuckDB version that hashes and exchanges the rows; null if any will do
  * @param inputs the schemas of the inputs; their files and filters are in the {@link ScanSource}s
  * @param stages in topological order, with the indexes of the job's stages
- * @param summary the plan in words for the user
  */
 public record QueryPlan(
     String sql,
@@ -35,21 +33,7 @@ public record QueryPlan(
     long targetFileSizeBytes,
     List<String> checks,
     SizingSettings sizing,
-    Summary summary) {
-
-  /**
-   * What {@code --dry-run} and the status pages say about the whole query. No batch reads it.
-   *
-   * @param reason why the query has its class
-   * @param method how rows reach their batches
-   * @param splitInput the largest input that is divided into batches
-   */
-  public record Summary(
-      QueryClass queryClass,
-      String reason,
-      String method,
-      List<String> keyColumns,
-      @Nullable String splitInput) {}
+    InputReport report) {
 
   /** Returns the query plan of a job. A plan of format version 1 is converted. */
   public static QueryPlan of(Job job) {
@@ -63,7 +47,7 @@ public record QueryPlan(
   /** Parses the {@code producer} of a job's plan. */
   public static QueryPlan parsePlan(JsonNode producer) {
     return isVersion1(producer)
-        ? Json.decodeTree(producer, QueryPlanV1.class, "of the query plan").convertPlan(true)
+        ? Json.decodeTree(producer, QueryPlanV1.class, "of the query plan").convertPlan()
         : Json.decodeTree(producer, QueryPlan.class, "of the query plan");
   }
 
@@ -82,7 +66,7 @@ public record QueryPlan(
         targetFileSizeBytes,
         checks,
         sizing,
-        summary);
+        report);
   }
 
   /** Returns the schema of the input {@code name}. */

@@ -2,7 +2,6 @@ package dev.stagewrite.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FirstRankWindow;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 record QueryPlanV1(
     String sql,
     Session session,
-    QueryClass queryClass,
+    String queryClass,
     String reason,
     String method,
     List<String> keyColumns,
@@ -61,12 +60,8 @@ record QueryPlanV1(
     return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
   }
 
-  /**
-   * Returns the equivalent graph of one or two stages.
-   *
-   * @param isStored whether the job is stored in this format, and so has Parquet segments
-   */
-  QueryPlan convertPlan(boolean isStored) {
+  /** Returns the equivalent graph of one or two stages. */
+  QueryPlan convertPlan() {
     List<StagePlan> stages = new ArrayList<>();
     List<StageSource> sources = new ArrayList<>();
     StageHints hints = new StageHints(List.of(), List.of(), null, firstRankWindow);
@@ -86,7 +81,7 @@ record QueryPlanV1(
                   exchange.columns().stream().map(ExchangeColumn::of).toList(),
                   exchange.keyColumns(),
                   exchange.bucketCount(),
-                  isStored),
+                  true),
               0,
               0,
               Reproducibility.NONE,
@@ -113,8 +108,7 @@ record QueryPlanV1(
         targetFileSizeBytes,
         checks,
         new SizingSettings(exchange == null ? 1 : exchange.bucketCount(), null, 0),
-        new QueryPlan.Summary(
-            queryClass, reason, method, keyColumns, splitInput == null ? null : splitInput.name()));
+        InputReport.EMPTY);
   }
 
   /** Returns the description of the batch at {@code offset} in a stage of a converted plan. */

@@ -38,7 +38,7 @@ public record Session(String timeZone, long nowMillis) {
   }
 
   /** Makes the functions that read the clock return {@code nowMillis}. */
-  void defineClock(Engine engine) {
+  public void defineClock(Engine engine) {
     String now = "TIMESTAMPTZ " + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis));
     engine.execute(
         """

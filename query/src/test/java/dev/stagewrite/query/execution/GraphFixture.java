@@ -17,7 +17,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
 import dev.stagewrite.query.adaptive.StageGraph;
-import dev.stagewrite.query.analysis.QueryClass;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
@@ -30,6 +29,7 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.InputReport;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
@@ -158,7 +158,7 @@ final class GraphFixture {
             1 << 20,
             List.of(),
             sizing,
-            new QueryPlan.Summary(QueryClass.GLOBAL, "", "", List.of(), null));
+            InputReport.EMPTY);
     StageGraph graph = StageGraph.of(plan, scanBatches, isAdaptive);
     try (Engine engine = openReference()) {
       TableDefinition definition =

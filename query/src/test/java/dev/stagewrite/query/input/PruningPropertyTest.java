@@ -9,7 +9,7 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.BatchRunner;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

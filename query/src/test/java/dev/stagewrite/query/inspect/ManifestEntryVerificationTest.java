@@ -20,7 +20,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.output.OutputTypes;
-import dev.stagewrite.query.plan.QueryPlanner;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -20,29 +20,28 @@ import java.util.stream.Stream;
 record JobSpecification(String jobId, WriteMode mode, int factor, Query query, Dataset dataset) {
   /** The queries, one for each way in which the planner divides a job. */
   enum Query {
-    PROJECTION(
-        "batches of row groups", "region, id AS item, id * %d AS amount, payload AS note", ""),
+    PROJECTION("scan events", "region, id AS item, id * %d AS amount, payload AS note", ""),
     ID_TOTALS(
-        "ranges of the key",
+        "scan events by key ranges of id, aggregate",
         "max(region) AS region, id AS item, sum(id * %d)::BIGINT AS amount, count(*)::VARCHAR AS note",
         "GROUP BY id"),
     SHIPMENT_TOTALS(
-        "a hash exchange",
+        "scan events(, aggregate)? [|] aggregate",
         "max(region) AS region, count(*) AS item, sum(id * %d)::BIGINT AS amount, min(payload) AS note",
         "GROUP BY shipment"),
     LATEST_ROWS(
-        "a hash exchange",
+        "scan events(, window)? [|] window",
         "region, id AS item, id * %d AS amount, payload AS note",
         "QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY id DESC) = 1");
 
-    /** The start of the {@code method} that {@code run --dry-run} must report. */
-    final String expectedMethod;
+    /** Matches the stages that {@code run --dry-run} must report. */
+    final String stagesPattern;
 
     private final String columnsFormat;
     private final String lastClause;
 
-    Query(String expectedMethod, String columnsFormat, String lastClause) {
-      this.expectedMethod = expectedMethod;
+    Query(String stagesPattern, String columnsFormat, String lastClause) {
+      this.stagesPattern = stagesPattern;
       this.columnsFormat = columnsFormat;
       this.lastClause = lastClause;
     }

@@ -20,6 +20,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.StageSummary;
 import dev.stagewrite.systemtests.promises.JobSpecification.Query;
 import dev.stagewrite.systemtests.promises.RecordingReader.Versions;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that clients perform on one table, each recorded in the history. Thread-safe. */
@@ -89,9 +91,12 @@ final class TableClients {
     input.uploadFirstFile("first");
     awaitInjectedStaleness();
     for (Query query : Query.values()) {
-      assertThat(coordinator.explainQuery(createRequest(specifyFirstJob(query))).method())
-          .as("the method of query %s", query)
-          .startsWith(query.expectedMethod);
+      assertThat(
+              coordinator.explainQuery(createRequest(specifyFirstJob(query))).stages().stream()
+                  .map(StageSummary::description)
+                  .collect(Collectors.joining(" | ")))
+          .as("the stages of query %s", query)
+          .matches(query.stagesPattern);
     }
     completeJob(specifyFirstJob(Query.PROJECTION), true);
     history.recordCall(

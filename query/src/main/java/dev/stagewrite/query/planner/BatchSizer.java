@@ -1,0 +1,103 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSplitter;
+import dev.stagewrite.query.plan.BatchInput;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Chooses the batch size of a job whose user gave none. */
+public final class BatchSizer {
+  /** The usual size for a large input. */
+  public static final long LARGE_BATCH_BYTES = 160_000_000;
+
+  /** The size below which more batches would only write smaller files. */
+  static final long SMALL_BATCH_BYTES = 16_000_000;
+
+  /** The fixed cost of a batch and its file, in input bytes. */
+  private static final long BATCH_OVERHEAD_BYTES = 4_000_000;
+
+  /** With more batches for each slot than this, the last round is a small share of the job. */
+  private static final int MAXIMUM_SIMULATED_ROUND_COUNT = 20;
+
+  private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
+
+  /** The batch size at a job's start and end. A smaller one would rarely cut a row group. */
+  private static final long TAIL_BATCH_BYTES = LARGE_BATCH_BYTES / 4;
+
+  private BatchSizer() {}
+
+  /** Returns whether smaller batches in its last round would shorten a job noticeably. */
+  static boolean needsSmallTail(int batchCount, long batchSizeBytes, int slotCount) {
+    return batchSizeBytes >= 2 * TAIL_BATCH_BYTES
+        && batchCount > slotCount
+        && batchCount <= (long) MAXIMUM_SIMULATED_ROUND_COUNT * slotCount;
+  }
+
+  /**
+   * Splits {@code files} into batches of {@code batchSizeBytes}, and one round of them into smaller
+   * ones. Each slot starts with one of those, whose fetch is short. With the others last, the slots
+   * finish together although replays and uneven batches have shifted them, and the last upload is
+   * short (journal/main-job-pipeline.md).
+   */
+  static List<List<InputFile>> splitWithSmallEnds(
+      List<InputFile> files, long batchSizeBytes, int slotCount) {
+    List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
+    if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {
+      return evenBatches;
+    }
+    int headCount = (int) (slotCount * TAIL_BATCH_BYTES / LARGE_BATCH_BYTES);
+    int tailStart = evenBatches.size() - (slotCount - headCount);
+    List<List<InputFile>> batches =
+        new ArrayList<>(splitBatches(evenBatches.subList(0, headCount)));
+    batches.addAll(evenBatches.subList(headCount, tailStart));
+    batches.addAll(splitBatches(evenBatches.subList(tailStart, evenBatches.size())));
+    return batches;
+  }
+
+  private static List<List<InputFile>> splitBatches(List<List<InputFile>> batches) {
+    return batches.isEmpty()
+        ? batches
+        : InputSplitter.splitFiles(
+            batches.stream().flatMap(List::stream).toList(), TAIL_BATCH_BYTES);
+  }
+
+  /**
+   * Returns the size, among a few near the usual one, with which {@code slotCount} slots finish
+   * first.
+   */
+  static long chooseBatchSize(List<InputFile> files, int slotCount) {
+    long totalBytes = BatchInput.of(files).sumSizeBytes();
+    long roundCount = Math.max(1, Math.round((double) totalBytes / slotCount / LARGE_BATCH_BYTES));
+    long evenBytes = totalBytes / (slotCount * roundCount) + 1;
+    if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT) {
+      return evenBytes;
+    }
+    long bestBytes = evenBytes;
+    long bestDuration = Long.MAX_VALUE;
+    for (double factor : SIZE_FACTORS) {
+      long sizeBytes = Math.max(SMALL_BATCH_BYTES, (long) (evenBytes * factor));
+      long duration = estimateDuration(InputSplitter.splitFiles(files, sizeBytes), slotCount);
+      if (duration < bestDuration) {
+        bestDuration = duration;
+        bestBytes = sizeBytes;
+      }
+    }
+    return bestBytes;
+  }
+
+  /**
+   * Returns the bytes that the busiest slot reads, if each batch in turn goes to the slot that is
+   * free first.
+   */
+  static long estimateDuration(List<List<InputFile>> batches, int slotCount) {
+    PriorityQueue<Long> slotBytes = new PriorityQueue<>(Collections.nCopies(slotCount, 0L));
+    batches.forEach(
+        files ->
+            slotBytes.add(
+                slotBytes.remove() + BatchInput.of(files).sumSizeBytes() + BATCH_OVERHEAD_BYTES));
+    return Collections.max(slotBytes);
+  }
+}

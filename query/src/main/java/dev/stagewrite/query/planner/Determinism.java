@@ -1,0 +1,90 @@
+package dev.stagewrite.query.planner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.Lateral;
+import dev.stagewrite.query.relation.OpaqueQuery;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import java.util.Set;
+
+/** Proves that repeated evaluations of an operator agree. */
+final class Determinism {
+  /**
+   * The aggregates that do not depend on the order of their rows, unless those are floating-point.
+   */
+  static final Set<String> EXACT_AGGREGATES =
+      Set.of(
+          "count",
+          "count_star",
+          "count_if",
+          "countif",
+          "sum",
+          "avg",
+          "mean",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "bit_and",
+          "bit_or",
+          "bit_xor");
+
+  private Determinism() {}
+
+  /** Returns whether equal sources give the same rows in the same order. */
+  static boolean repeatsOrder(Operator root) {
+    return root.streamOperators().allMatch(Determinism::isRowLocal);
+  }
+
+  /** Returns whether equal sources give the same rows, in any order. */
+  static boolean repeatsRows(Operator root) {
+    return root.streamOperators().allMatch(Determinism::makesNoChoice);
+  }
+
+  /** As {@link #repeatsRows}, but the last digits of floating-point aggregates may differ. */
+  static boolean repeatsGroups(Operator root) {
+    return root.streamOperators()
+        .allMatch(operator -> makesNoChoice(operator) || isExactAggregate(operator));
+  }
+
+  /** Returns whether {@code operator} calls only {@link #EXACT_AGGREGATES}. */
+  static boolean isExactAggregate(Operator operator) {
+    return operator instanceof Aggregate aggregate
+        && !aggregate.isVolatile()
+        && aggregate.calls().values().stream()
+            .allMatch(call -> EXACT_AGGREGATES.contains(call.name()));
+  }
+
+  private static boolean makesNoChoice(Operator operator) {
+    return isRowLocal(operator)
+        || (!operator.isVolatile()
+            && (operator instanceof Lateral || (operator instanceof Join join && !join.isAsOf())));
+  }
+
+  private static boolean isRowLocal(Operator operator) {
+    return !operator.isVolatile()
+        && (operator instanceof Scan
+            || operator instanceof Filter
+            || operator instanceof Project
+            || operator instanceof SharedReference
+            || (operator instanceof OpaqueQuery opaque && isConstant(opaque))
+            || (operator instanceof SetOperation operation
+                && operation.isConcatenation()
+                && operation.branches().stream().allMatch(branch -> branch.order().isEmpty())));
+  }
+
+  /** Returns whether {@code opaque} is only VALUES or a table function. */
+  private static boolean isConstant(OpaqueQuery opaque) {
+    JsonNode tree = opaque.query().getTree();
+    return opaque.tables().isEmpty()
+        && (tree.isMissingNode()
+            || SyntaxTrees.getClassName(tree.path("select_list").path(0)).equals("STAR"));
+  }
+}

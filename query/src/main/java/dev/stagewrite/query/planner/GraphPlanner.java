@@ -1,0 +1,184 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ByteSizes;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.BoundQuery;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.StageSource;
+import dev.stagewrite.query.plan.TableSink;
+import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.UnsupportedPlanException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the graph of query stages for one bound query. */
+final class GraphPlanner {
+  /** The start of the description of a stage that runs the user's SQL unchanged. */
+  static final String UNDIVIDED_PREFIX = "the whole query, which cannot be divided: ";
+
+  private final PlanningContext context;
+  private final PlannerSettings settings;
+  private final BoundQuery query;
+
+  GraphPlanner(PlanningContext context, PlannerSettings settings, BoundQuery query) {
+    this.context = context;
+    this.settings = settings;
+    this.query = query;
+  }
+
+  /**
+   * Returns the graph. Unless {@code isAdaptive}, it has at most one barrier where that is
+   * possible.
+   */
+  PlannedGraph planGraph(boolean isAdaptive) {
+    String sql = context.statement().sql();
+
+    String reason;
+    try (QueryNormalizer normalizer =
+        new QueryNormalizer(context.engine(), context.inputs().values())) {
+      // Unlike a table, a view has no rowid, so this also refuses a query that reads it.
+      List<Column> columns = context.engine().describeQuery(sql);
+      Relation relation = convertFailure(() -> normalizer.normalizeQuery(sql, context.factory()));
+      Subplan preferred = distribute(relation, settings);
+      Optional<Subplan> subplan =
+          isAdaptive || countBarriers(preferred) <= 1
+              ? Optional.of(preferred)
+              : findOneBarrierPlan(relation);
+      if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
+        return convertFailure(
+            () ->
+                new StageGraphBuilder(context)
+                    .buildGraph(subplan.orElse(preferred), relation, columns));
+      }
+      reason = "it needs several barriers, which --adaptive allows";
+    } catch (UnsupportedPlanException e) {
+      reason = String.valueOf(e.getMessage());
+    }
+    return planUndivided(reason);
+  }
+
+  /** The query has been bound, so a failure of {@code step} is a limit of DuckDB's SQL export. */
+  private <T> T convertFailure(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (StagewriteException e) {
+      if (context.engine().isCancelled()) {
+        throw e;
+      }
+      throw new UnsupportedPlanException(
+          String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+    }
+  }
+
+  private Subplan distribute(Relation relation, PlannerSettings chosenSettings) {
+    return new StageDistributor(context, chosenSettings, relation.operator())
+        .planOperator(relation.operator());
+  }
+
+  /**
+   * Divides only the largest input, if necessary by hashing it once by a key of all its operators.
+   */
+  private Optional<Subplan> findOneBarrierPlan(Relation relation) {
+    PinnedInput splitInput =
+        context.inputs().values().stream()
+            .map(PlanningInput::allFiles)
+            .filter(
+                input ->
+                    settings.splitInput() == null || input.name().equals(settings.splitInput()))
+            .max(Comparator.comparingLong(PinnedInput::sumSizeBytes))
+            .orElse(null);
+    if (splitInput == null
+        || sumInputBytes() - splitInput.sumSizeBytes() > settings.singleBatchLimitBytes()) {
+      return Optional.empty();
+    }
+    List<@Nullable String> keys = new ArrayList<>();
+    keys.add(null);
+    splitInput.columns().forEach(column -> keys.add(column.name()));
+    return keys.stream()
+        .map(
+            key ->
+                distribute(
+                    relation,
+                    new PlannerSettings(
+                        settings.sizing(),
+                        settings.singleBatchLimitBytes(),
+                        splitInput.name(),
+                        key)))
+        .filter(subplan -> countBarriers(subplan) <= 1)
+        .findFirst();
+  }
+
+  /** Returns the length of the longest chain of exchanges, or 2 if it is longer. */
+  private static int countBarriers(Subplan subplan) {
+    int count = 0;
+    for (Source source : subplan.sources()) {
+      if (source instanceof Source.StageResult result) {
+        count =
+            Math.max(
+                count,
+                result.producer().getSubplan().sources().stream()
+                        .anyMatch(Source.StageResult.class::isInstance)
+                    ? 2
+                    : 1);
+      }
+    }
+    return count;
+  }
+
+  private long sumInputBytes() {
+    return context.inputs().values().stream()
+        .mapToLong(input -> input.allFiles().sumSizeBytes())
+        .sum();
+  }
+
+  private PlannedGraph planUndivided(String reason) {
+    if (sumInputBytes() > settings.singleBatchLimitBytes()) {
+      throw StagewriteException.ofInvalidInput(
+          "The query cannot be divided into batches: %s. Its inputs have %s, and the limit for one batch is %s",
+          reason,
+          ByteSizes.formatSize(sumInputBytes()),
+          ByteSizes.formatSize(settings.singleBatchLimitBytes()));
+    }
+    Map<String, Set<String>> columnsRead = query.findColumnsRead();
+    List<StageSource> sources =
+        context.inputs().values().stream()
+            .map(PlanningInput::allFiles)
+            .<StageSource>map(
+                input ->
+                    new ScanSource(
+                        input.name(),
+                        input.name(),
+                        ReadMode.WHOLE,
+                        requireNonNull(columnsRead.get(input.name())),
+                        List.of(),
+                        input.files(),
+                        Set.of()))
+            .toList();
+    StagePlan stage =
+        new StagePlan(
+            context.statement().sql(),
+            UNDIVIDED_PREFIX + reason,
+            sources,
+            new TableSink(),
+            sumInputBytes(),
+            sumInputBytes(),
+            Reproducibility.NONE,
+            true,
+            StageHints.NONE);
+    return new PlannedGraph(List.of(stage), List.of(List.of()));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.plan.InputReport;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.StageSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A plan as {@code --dry-run} shows it.
+ *
+ * @param batchCount the batches that are known before the job runs
+ * @param mapBatchCount those of them that feed an exchange
+ * @param schema the output columns, with their Iceberg types
+ */
+public record QueryExplanation(
+    int batchCount,
+    int mapBatchCount,
+    List<StageSummary> stages,
+    List<InputReport.InputSummary> inputs,
+    List<Column> schema,
+    Map<String, Set<String>> columnsRead,
+    List<String> warnings) {
+
+  /** Describes a job that {@link QueryPlanner} has defined. */
+  public static QueryExplanation of(JobDefinition definition) {
+    QueryPlan plan = QueryPlan.parsePlan(definition.producer());
+    List<StageSummary> stages = new ArrayList<>();
+    int firstBatchIndex = 0;
+    int batchCount = 0;
+    int mapBatchCount = 0;
+    for (StageDefinition stage : definition.stages()) {
+      int knownCount = stage.batchInputs().size();
+      stages.add(
+          StageSummary.of(
+              plan, stages.size(), stage.dependencies(), firstBatchIndex, stage.batchCount()));
+      firstBatchIndex += stage.reservedBatchCount();
+      batchCount += knownCount;
+      mapBatchCount += stage.isPublished() ? 0 : knownCount;
+    }
+    Map<String, Set<String>> columnsRead = new TreeMap<>();
+    plan.inputs().forEach(input -> columnsRead.put(input.name(), plan.getColumnsRead(input)));
+    return new QueryExplanation(
+        batchCount,
+        mapBatchCount,
+        stages,
+        plan.report().inputs(),
+        definition.definition().parseSpec().schema().columns().stream()
+            .map(field -> new Column(field.name(), field.type().toString()))
+            .toList(),
+        columnsRead,
+        plan.report().warnings());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.relation.ColumnPruner;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.QueryTranslator;
+import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Lets DuckDB bind a query, decorrelate it and order its joins, over stubs of the inputs. While it
+ * is open, the engine runs only optimizers whose result does not depend on the stubs' statistics.
+ */
+final class QueryNormalizer implements AutoCloseable {
+  /** An allowlist, so that an optimizer of a later DuckDB stays off until it has been reviewed. */
+  private static final List<String> PLANNING_OPTIMIZERS =
+      List.of(
+          "expression_rewriter",
+          "filter_pullup",
+          "filter_pushdown",
+          "empty_result_pullup",
+          "cte_filter_pusher",
+          "cte_inlining",
+          "deliminator",
+          "unnest_rewriter",
+          "outer_join_simplification",
+          "projection_pullup",
+          "join_order",
+          "build_side_probe_side",
+          "unused_columns",
+          "column_lifetime",
+          "duplicate_groups",
+          "common_aggregate",
+          "grouping_sets",
+          "limit_pushdown",
+          "top_n",
+          "redundant_order_keys");
+
+  /** The results of catalog queries, which are the same in every engine. */
+  private static final Map<String, Set<String>> CATALOG_NAMES = new ConcurrentHashMap<>();
+
+  private final Engine engine;
+  private final Map<String, PlanningInput> inputsByStub = new HashMap<>();
+
+  /** Hides each input's table in {@code engine} behind a view of its stub. */
+  QueryNormalizer(Engine engine, Collection<PlanningInput> inputs) {
+    this.engine = engine;
+    for (PlanningInput input : inputs) {
+      Path path = engine.getDirectory().resolve("stub-" + inputsByStub.size() + ".parquet");
+      engine.execute(
+          "CREATE OR REPLACE TEMPORARY VIEW "
+              + Sql.quoteIdentifier(input.allFiles().name())
+              + " AS "
+              + InputStub.writeStub(engine, input, path));
+      inputsByStub.put(path.toString(), input);
+    }
+    engine.disableOptimizers(
+        listCatalogNames(
+            "FROM duckdb_optimizers() WHERE name NOT IN " + Sql.quoteList(PLANNING_OPTIMIZERS)));
+  }
+
+  /** Returns the operators of {@code sql}. */
+  Relation normalizeQuery(String sql, ExpressionFactory factory) {
+    JsonNode tree = factory.parseQuery(exportPlan(engine, sql));
+    Set<String> aggregateNames =
+        listCatalogNames(
+            "SELECT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'");
+    return ColumnPruner.pruneRelation(
+        new QueryTranslator(factory, aggregateNames, call -> findScan(call, factory))
+            .translateQuery(tree));
+  }
+
+  /** Returns the SQL of the optimized plan of {@code sql}. */
+  static String exportPlan(Engine engine, String sql) {
+    // DuckDB prints a NUL character in a literal as it is, but cannot parse it.
+    return engine
+        .query("EXPLAIN (SQL) " + sql, row -> row.getString(2))
+        .get(0)
+        .replace("\0", "' || chr(0) || '");
+  }
+
+  private Optional<Scan> findScan(JsonNode call, ExpressionFactory factory) {
+    if (!SyntaxTrees.getFunctionName(call).equals("read_parquet")) {
+      return Optional.empty();
+    }
+    PinnedInput input =
+        requireNonNull(inputsByStub.get(call.path("arguments").findPath("text").asText()))
+            .allFiles();
+    Map<String, String> sourceColumns = new LinkedHashMap<>();
+    input.columns().forEach(column -> sourceColumns.put(factory.createColumn(), column.name()));
+    return Optional.of(new Scan(input.name(), sourceColumns));
+  }
+
+  private Set<String> listCatalogNames(String sql) {
+    return CATALOG_NAMES.computeIfAbsent(
+        sql, unused -> Set.copyOf(engine.query(sql, row -> row.getString(1))));
+  }
+
+  @Override
+  public void close() {
+    engine.disableOptimizers(Set.of());
+    inputsByStub
+        .values()
+        .forEach(
+            input ->
+                engine.execute("DROP VIEW temp." + Sql.quoteIdentifier(input.allFiles().name())));
+  }
+}

@@ -1,0 +1,264 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.adaptive.StageGraph;
+import dev.stagewrite.query.analysis.BoundQuery;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineVersion;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.estimate.InputSampler;
+import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.input.CsvSource;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputResolver;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.output.OutputTypes;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.Session;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+
+/** Pins a query's inputs, and defines the job that runs its graph of query stages. Thread-safe. */
+public final class QueryPlanner {
+  /**
+   * Every slot builds its own hash table of a broadcast, so this is a fraction of a slot's memory.
+   */
+  private static final long DEFAULT_BROADCAST_LIMIT_BYTES = 256_000_000;
+
+  private final Environment environment;
+  private final PlanningEngineCache engineCache;
+  private final int slotCount;
+  private final long singleBatchLimitBytes;
+
+  /** Plans for as many slots as this machine has processors. */
+  public QueryPlanner(Environment environment) {
+    this(environment, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Plans for {@code slotCount} slots, which affects only the number of batches. */
+  public QueryPlanner(Environment environment, int slotCount) {
+    this(environment, slotCount, StagePlan.WHOLE_SOURCE_LIMIT_BYTES);
+  }
+
+  /** Plans for {@code slotCount} slots with the engines of {@code engineCache}. */
+  public QueryPlanner(Environment environment, int slotCount, PlanningEngineCache engineCache) {
+    this(environment, slotCount, StagePlan.WHOLE_SOURCE_LIMIT_BYTES, engineCache);
+  }
+
+  QueryPlanner(Environment environment, int slotCount, long singleBatchLimitBytes) {
+    this(environment, slotCount, singleBatchLimitBytes, PlanningEngineCache.createDisabled());
+  }
+
+  private QueryPlanner(
+      Environment environment,
+      int slotCount,
+      long singleBatchLimitBytes,
+      PlanningEngineCache engineCache) {
+    this.engineCache = engineCache;
+    this.environment = environment;
+    this.slotCount = Math.max(1, slotCount);
+    this.singleBatchLimitBytes = singleBatchLimitBytes;
+  }
+
+  /** Opens the request's job, or resumes it. */
+  public JobOpener.OpenedJob openJob(QueryRequest request) {
+    return new JobOpener(Table.at(environment, request.table()))
+        .openDerivedJob(request.jobId(), request.toOptions(), head -> defineJob(request, head));
+  }
+
+  /** Plans a request and describes the plan. Writes nothing. */
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return QueryExplanation.of(
+        defineJob(request, Table.at(environment, request.table()).findHead()));
+  }
+
+  /** Plans a request without writing anything. */
+  public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
+    checkInputNames(request);
+    Session session = new Session(request.timeZone(), environment.clock().millis());
+    return engineCache.useEngine(
+        session, request.inputs().keySet(), engine -> defineJob(request, head, session, engine));
+  }
+
+  private JobDefinition defineJob(
+      QueryRequest request, Optional<TableHead> head, Session session, Engine engine) {
+    SelectStatement original = SelectStatement.parse(engine, request.sql());
+    SelectStatement statement = original.withSql(EngineGuards.rewriteSql(engine, original.sql()));
+    InputResolver resolver = new InputResolver(environment, engine);
+    Map<String, InputSource> sources = resolver.openInputs(request.inputs());
+    Map<String, List<Column>> schemas = new TreeMap<>();
+    sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
+    BoundQuery query = new BoundQuery(engine, statement, schemas);
+    sources.keySet().retainAll(query.getScannedInputs());
+    checkSplitInput(request, sources.keySet());
+    Schema resultSchema = OutputTypes.toSchema(engine, statement.sql());
+    checkCsvHeaders(query, sources, resultSchema, head);
+    TableDefinition table =
+        SchemaAssigner.assignDefinition(resultSchema, request.partitionBy(), request.mode(), head);
+    if (request.mode() == WriteMode.OVERWRITE_PARTITIONS) {
+      SchemaAssigner.checkTimeZone(table, request.mode(), request.parseTimeZone());
+    }
+    request
+        .checks()
+        .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
+    StageGraph graph =
+        planStages(
+            request,
+            original.sql(),
+            session,
+            createContext(engine, statement, sources, request),
+            query);
+    return new JobDefinition(
+        request.mode(),
+        table,
+        sources.values().stream().anyMatch(source -> source.isTable(request.table())),
+        true,
+        graph.stages(),
+        Json.MAPPER.valueToTree(graph.plan()),
+        resolver.getAttachments(),
+        request.properties());
+  }
+
+  private PlanningContext createContext(
+      Engine engine,
+      SelectStatement statement,
+      Map<String, InputSource> sources,
+      QueryRequest request) {
+    Map<String, PlanningInput> inputs = new ConcurrentSkipListMap<>();
+    environment
+        .parallelism()
+        .forEach(
+            List.copyOf(sources.values()),
+            source -> {
+              PinnedInput input = source.pinInput(List.of());
+              inputs.put(
+                  input.name(),
+                  new PlanningInput(source, input, InputSampler.estimateInput(environment, input)));
+            });
+    return new PlanningContext(
+        engine,
+        statement,
+        inputs,
+        new ExpressionFactory(engine),
+        new ScanDivider(environment, createSizing(request)));
+  }
+
+  private SizingSettings createSizing(QueryRequest request) {
+    return new SizingSettings(
+        slotCount,
+        request.batchSizeBytes(),
+        Objects.requireNonNullElse(request.broadcastLimitBytes(), DEFAULT_BROADCAST_LIMIT_BYTES));
+  }
+
+  private StageGraph planStages(
+      QueryRequest request,
+      String sql,
+      Session session,
+      PlanningContext context,
+      BoundQuery query) {
+    boolean isAdaptive = Objects.requireNonNullElse(request.isAdaptive(), true);
+    PlannerSettings settings =
+        new PlannerSettings(
+            createSizing(request), singleBatchLimitBytes, request.splitInput(), null);
+    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(isAdaptive);
+
+    QueryPlan plan =
+        new QueryPlan(
+            sql,
+            session,
+            graph.stages().size() > 1 ? EngineVersion.CURRENT : null,
+            context.inputs().values().stream()
+                .map(input -> input.allFiles().withFiles(List.of()))
+                .toList(),
+            graph.stages(),
+            request.targetFileSizeBytes(),
+            request.checks(),
+            settings.sizing(),
+            graph.checkInputs(context.inputs().values()));
+    return StageGraph.of(plan, graph.batches(), isAdaptive);
+  }
+
+  /**
+   * Refuses an invalid check before any batch runs; it would prevent the job from ever committing.
+   */
+  private void bindCheck(Session session, Location table, Schema schema, String check) {
+    Path scratchRoot = PlanningEngineCache.chooseScratchRoot();
+    try (Engine engine = session.openEngine(scratchRoot, 1);
+        FetchedInput result =
+            new InputFetcher(environment, scratchRoot)
+                .fetchInput(
+                    PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()), Set.of())) {
+      result.attachView(engine, table.getName());
+      engine.describeQuery(Sql.formatSubquery(check));
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkCsvHeaders(
+      BoundQuery query,
+      Map<String, InputSource> sources,
+      Schema resultSchema,
+      Optional<TableHead> head) {
+    sources.forEach(
+        (name, source) -> {
+          if (source instanceof CsvSource csv) {
+            csv.checkHeader(
+                () -> query.usesColumnNames(name),
+                listColumnNames(resultSchema),
+                head.map(table -> listColumnNames(table.metadata().schema())).orElse(Set.of()));
+          }
+        });
+  }
+
+  private static Set<String> listColumnNames(Schema schema) {
+    return schema.columns().stream().map(Types.NestedField::name).collect(Collectors.toSet());
+  }
+
+  private static void checkInputNames(QueryRequest request) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : request.inputs().keySet()) {
+      if (name.isEmpty() || !names.add(name)) {
+        throw StagewriteException.ofInvalidInput(
+            "Input name '%s' is empty, or differs from another only in case", name);
+      }
+    }
+  }
+
+  private static void checkSplitInput(QueryRequest request, Set<String> inputNames) {
+    if (request.splitInput() != null && !inputNames.contains(request.splitInput())) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot split input '%s': expected an input that the query reads, one of %s",
+          request.splitInput(), inputNames);
+    }
+  }
+}

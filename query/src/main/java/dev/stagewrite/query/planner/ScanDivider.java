@@ -1,0 +1,269 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSplitter;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.SizingSettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Divides scans into batches: in any way, or by a key that the inputs' layout keeps together. */
+final class ScanDivider {
+  private static final Set<String> RANGE_KEY_TYPES = Set.of("SMALLINT", "INTEGER", "BIGINT");
+
+  /** The types of which equal values have one text as partition values, in every kind of input. */
+  private static final Set<String> SHARED_PARTITION_TYPES =
+      Set.of("SMALLINT", "INTEGER", "BIGINT", "VARCHAR", "DATE");
+
+  /** The number of files whose footers decide whether all footers are worth reading. */
+  private static final int SAMPLE_FILE_COUNT = 64;
+
+  /** The largest batch that avoids an exchange, as a multiple of the usual size. */
+  private static final int MAXIMUM_SKEW = 4;
+
+  /** Every consumer of an exchange sends a request for each of its producer's batches. */
+  private static final int MAXIMUM_PRODUCER_COUNT = 9_600;
+
+  private final Environment environment;
+  private final SizingSettings sizing;
+  private final Map<Map<String, String>, Optional<KeyDivision>> divisions = new HashMap<>();
+  private final Map<String, Integer> batchCounts = new HashMap<>();
+
+  ScanDivider(Environment environment, SizingSettings sizing) {
+    this.environment = environment;
+    this.sizing = sizing;
+  }
+
+  /** Returns the number of batches of the usual size in {@code scan}. */
+  int countBatches(Source.InputScan scan) {
+    List<InputFile> files = scan.input().files();
+    return batchCounts.computeIfAbsent(
+        scan.viewName(), unused -> InputSplitter.splitFiles(files, chooseBatchSize(files)).size());
+  }
+
+  private long chooseBatchSize(List<InputFile> files) {
+    return Objects.requireNonNullElseGet(
+        sizing.batchSizeBytes(), () -> BatchSizer.chooseBatchSize(files, sizing.slotCount()));
+  }
+
+  /** Returns the batches of the divided scans among {@code sources}, in input order. */
+  List<BatchDescription> listBatches(List<Source> sources, boolean feedsExchange) {
+    List<BatchDescription> batches = new ArrayList<>();
+    Set<String> dividedViews = new HashSet<>();
+    for (Source source : sources) {
+      if (source instanceof Source.InputScan scan
+          && scan.mode() == ReadMode.SPLIT
+          && !dividedViews.contains(scan.viewName())) {
+        KeyDivision division = scan.division();
+        if (division == null) {
+          batches.addAll(describeBatches(scan, splitFiles(scan.input().files(), feedsExchange)));
+        } else {
+          dividedViews.addAll(division.keyColumns().keySet());
+          batches.addAll(division.batches());
+        }
+      }
+    }
+    return batches;
+  }
+
+  List<List<InputFile>> splitFiles(List<InputFile> files, boolean feedsExchange) {
+    long sizeBytes = chooseBatchSize(files);
+    if (!feedsExchange && sizing.batchSizeBytes() == null) {
+      return BatchSizer.splitWithSmallEnds(files, sizeBytes, sizing.slotCount());
+    }
+    List<List<InputFile>> batches = InputSplitter.splitFiles(files, sizeBytes);
+    long batchCount = batches.size();
+    int count = feedsExchange ? Math.min(batches.size(), MAXIMUM_PRODUCER_COUNT) : batches.size();
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                batches.subList(
+                    (int) (index * batchCount / count), (int) ((index + 1) * batchCount / count)))
+        .map(group -> group.stream().flatMap(List::stream).toList())
+        .toList();
+  }
+
+  private static List<BatchDescription> describeBatches(
+      Source.InputScan scan, List<List<InputFile>> groups) {
+    return groups.stream()
+        .map(files -> BatchDescription.of(scan.viewName(), BatchInput.of(files)))
+        .toList();
+  }
+
+  /** Returns batches that each hold all rows of their keys; {@code keyColumns} is by view name. */
+  Optional<KeyDivision> divideByKey(List<Source.InputScan> scans, Map<String, String> keyColumns) {
+    return divisions.computeIfAbsent(
+        keyColumns,
+        unused -> {
+          List<InputFile> files =
+              scans.stream().flatMap(scan -> scan.input().files().stream()).toList();
+          long sizeBytes = chooseBatchSize(files);
+          int batchCount =
+              Math.min(
+                  InputSplitter.splitFiles(files, sizeBytes).size(),
+                  sizeBytes == 0
+                      ? scans.stream().mapToInt(this::countBatches).max().orElseThrow()
+                      : Integer.MAX_VALUE);
+          long totalBytes = BatchInput.of(files).sumSizeBytes();
+          long evenBytes = Math.max(sizeBytes, totalBytes / batchCount);
+          // With few batches for each slot, the largest batch decides the stage's duration.
+          long maximumBytes =
+              Math.max(
+                  2 * evenBytes,
+                  Math.min(MAXIMUM_SKEW * evenBytes, totalBytes / sizing.slotCount()));
+          Predicate<KeyDivision> fits =
+              division ->
+                  division.batches().stream()
+                      .allMatch(
+                          batch ->
+                              batch.sumSizeBytes()
+                                  <= Math.max(
+                                      maximumBytes, MAXIMUM_SKEW * BatchSizer.SMALL_BATCH_BYTES));
+          List<KeyedScan> keyedScans =
+              scans.stream()
+                  .map(scan -> new KeyedScan(scan, requireNonNull(keyColumns.get(scan.viewName()))))
+                  .toList();
+          return divideByPartition(keyedScans)
+              .map(batches -> new KeyDivision(keyColumns, "input partitions", batches))
+              .filter(fits)
+              .or(
+                  () ->
+                      divideByBucket(keyedScans)
+                          .map(batches -> new KeyDivision(keyColumns, "input buckets", batches))
+                          .filter(fits))
+              .or(
+                  () ->
+                      divideByRange(keyedScans, batchCount, maximumBytes)
+                          .map(batches -> new KeyDivision(keyColumns, "key ranges", batches)));
+        });
+  }
+
+  private record KeyedScan(Source.InputScan scan, String column) {
+    String getType() {
+      return scan.input().columns().stream()
+          .filter(candidate -> candidate.name().equals(column))
+          .findFirst()
+          .orElseThrow()
+          .type();
+    }
+  }
+
+  private static Optional<List<BatchDescription>> divideByPartition(List<KeyedScan> scans) {
+    Map<Optional<String>, Map<String, BatchInput>> splitsByValue = new LinkedHashMap<>();
+    for (KeyedScan keyed : scans) {
+      // -0.0 equals 0.0, but they are different partitions.
+      if (!keyed.scan().source().getPartitionColumns().contains(keyed.column())
+          || Set.of("FLOAT", "DOUBLE").contains(keyed.getType())
+          || (scans.size() > 1 && !SHARED_PARTITION_TYPES.contains(keyed.getType()))) {
+        return Optional.empty();
+      }
+      for (List<InputFile> files :
+          InputSplitter.groupByPartition(keyed.scan().input().files(), keyed.column())) {
+        splitsByValue
+            .computeIfAbsent(
+                files.stream().findFirst().map(file -> file.partitionValues().get(keyed.column())),
+                unused -> new TreeMap<>())
+            .put(keyed.scan().viewName(), BatchInput.of(files));
+      }
+    }
+    return Optional.of(splitsByValue.values().stream().map(BatchDescription::new).toList());
+  }
+
+  private static Optional<List<BatchDescription>> divideByBucket(List<KeyedScan> scans) {
+    Source.InputScan scan = scans.get(0).scan();
+    return scans.size() > 1
+        ? Optional.empty()
+        : scan.source()
+            .groupByBucket(scan.input().files(), scans.get(0).column())
+            .map(groups -> describeBatches(scan, groups));
+  }
+
+  private Optional<List<BatchDescription>> divideByRange(
+      List<KeyedScan> scans, int batchCount, long maximumBytes) {
+    for (KeyedScan keyed : scans) {
+      if (!RANGE_KEY_TYPES.contains(keyed.getType())
+          || (keyed.scan().input().files().size() > SAMPLE_FILE_COUNT
+              && readRowGroups(keyed, SAMPLE_FILE_COUNT)
+                  .flatMap(
+                      sample ->
+                          KeyRangePlanner.planRanges(
+                              keyed.column(),
+                              sample,
+                              Math.min(batchCount, SAMPLE_FILE_COUNT / 4),
+                              Long.MAX_VALUE))
+                  .isEmpty())) {
+        return Optional.empty();
+      }
+    }
+    List<KeyStatistics.RowGroupKeys> rowGroups = new ArrayList<>();
+    for (KeyedScan keyed : scans) {
+      Optional<List<KeyStatistics.RowGroupKeys>> found =
+          readRowGroups(keyed, keyed.scan().input().files().size());
+      if (found.isEmpty()) {
+        return Optional.empty();
+      }
+      rowGroups.addAll(found.get());
+    }
+    return KeyRangePlanner.planRanges(scans.get(0).column(), rowGroups, batchCount, maximumBytes)
+        .map(
+            ranges ->
+                sizing.batchSizeBytes() == null
+                        && BatchSizer.needsSmallTail(
+                            ranges.size(),
+                            rowGroups.stream()
+                                    .mapToLong(KeyStatistics.RowGroupKeys::sizeBytes)
+                                    .sum()
+                                / batchCount,
+                            sizing.slotCount())
+                    ? KeyRangePlanner.splitTail(ranges, rowGroups, sizing.slotCount() / 2)
+                    : ranges)
+        .map(ranges -> ranges.stream().map(range -> describeRange(scans, range)).toList());
+  }
+
+  private Optional<List<KeyStatistics.RowGroupKeys>> readRowGroups(
+      KeyedScan keyed, int sampleCount) {
+    long fileCount = keyed.scan().input().files().size();
+    return KeyStatistics.readRowGroups(
+        environment,
+        keyed.scan(),
+        keyed.column(),
+        IntStream.range(0, sampleCount)
+            .mapToObj(index -> (int) (index * fileCount / sampleCount))
+            .toList());
+  }
+
+  private static BatchDescription describeRange(
+      List<KeyedScan> scans, KeyRangePlanner.RangeBatch range) {
+    Map<String, BatchInput> splits = new TreeMap<>();
+    for (KeyedScan keyed : scans) {
+      String viewName = keyed.scan().viewName();
+      splits.put(
+          viewName,
+          new BatchInput(
+              KeyStatistics.selectFiles(
+                  keyed.scan().input(),
+                  range.rowGroups().stream()
+                      .filter(group -> group.viewName().equals(viewName))
+                      .toList()),
+              new KeyRange(
+                  keyed.column(), range.range().lowerBound(), range.range().upperBound())));
+    }
+    return new BatchDescription(splits);
+  }
+}

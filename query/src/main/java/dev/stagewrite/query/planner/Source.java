@@ -1,0 +1,71 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.query.estimate.Estimate;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.ReadMode;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A view that a {@link Subplan} reads. */
+sealed interface Source {
+  String viewName();
+
+  ReadMode mode();
+
+  Source withMode(ReadMode newMode);
+
+  /** Returns the estimate of the rows that are read. */
+  Estimate estimate();
+
+  /** Returns the estimated stored size of what is read. */
+  double estimateBytes();
+
+  /**
+   * Columns of an input.
+   *
+   * @param input the files that remain after pruning, with the filters
+   * @param division the batches, if the scan is divided by a key
+   */
+  record InputScan(
+      String viewName,
+      ReadMode mode,
+      InputSource source,
+      PinnedInput input,
+      Set<String> columns,
+      Estimate estimate,
+      @Nullable KeyDivision division)
+      implements Source {
+    @Override
+    public Source withMode(ReadMode newMode) {
+      return new InputScan(viewName, newMode, source, input, columns, estimate, null);
+    }
+
+    InputScan withDivision(KeyDivision newDivision) {
+      return new InputScan(viewName, mode, source, input, columns, estimate, newDivision);
+    }
+
+    @Override
+    public double estimateBytes() {
+      return estimate.getStoredBytes(columns);
+    }
+  }
+
+  /** The result of an earlier stage. */
+  record StageResult(String viewName, ReadMode mode, PendingStage producer) implements Source {
+    @Override
+    public Source withMode(ReadMode newMode) {
+      return new StageResult(viewName, newMode, producer);
+    }
+
+    @Override
+    public Estimate estimate() {
+      return producer.getSubplan().estimate();
+    }
+
+    @Override
+    public double estimateBytes() {
+      return producer.getSubplan().estimateOutputBytes();
+    }
+  }
+}

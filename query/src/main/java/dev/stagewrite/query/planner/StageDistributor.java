@@ -1,0 +1,279 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.estimate.Estimate;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.relation.ColumnPruner;
+import dev.stagewrite.query.relation.Distinct;
+import dev.stagewrite.query.relation.Expression;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.OpaqueQuery;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SharedQuery;
+import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.Sort;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.relation.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Cuts the operators of one query into query stages, from the scans upwards. */
+final class StageDistributor {
+  private final ExpressionFactory factory;
+  private final Map<String, PlanningInput> inputs;
+  private final ScanFilters scanFilters;
+  private final SelectStatement statement;
+  private final PlannerSettings settings;
+  private final ExchangePlanner exchanges;
+  private final AggregatePlanner aggregates;
+  private final WindowPlanner windows;
+  private final JoinPlanner joins;
+  private final List<Operator> allOperators;
+  private final Map<String, PendingStage> sharedStages = new HashMap<>();
+
+  /** The joins that could not run inside the batches of their outer rows. */
+  private final Set<Join> distributedJoins = new HashSet<>();
+
+  StageDistributor(PlanningContext context, PlannerSettings settings, Operator root) {
+    this.factory = context.factory();
+    this.inputs = context.inputs();
+    this.scanFilters = new ScanFilters(context.engine(), factory);
+    this.statement = context.statement();
+    this.settings = settings;
+    this.exchanges = new ExchangePlanner(factory, context.divider(), settings);
+    this.aggregates = new AggregatePlanner(factory, exchanges);
+    this.windows = new WindowPlanner(factory, exchanges, this::planOperator);
+    this.joins = new JoinPlanner(factory, exchanges, aggregates, settings);
+    this.allOperators = SharedReference.listAllOperators(root);
+  }
+
+  /** Returns the last stage's part of {@code operator}; its sources lead to the earlier stages. */
+  Subplan planOperator(Operator operator) {
+    return planFiltered(operator, List.of());
+  }
+
+  /** As {@link #planOperator}, but rows that fail one of {@code conditions} may be missing. */
+  private Subplan planFiltered(Operator operator, List<JsonNode> conditions) {
+    if (operator instanceof Scan scan) {
+      return planScan(scan, conditions);
+    } else if (operator instanceof Filter filter) {
+      List<JsonNode> allConditions = new ArrayList<>(conditions);
+      filter.conditions().stream()
+          .filter(condition -> !condition.isVolatile())
+          .forEach(condition -> allConditions.add(condition.getTree()));
+      return planFiltered(filter.input(), allConditions).addOperator(filter);
+    } else if (operator instanceof Project project) {
+      Map<String, String> oldNames = project.listCopiedColumns();
+      project.keptColumns().forEach(column -> oldNames.put(column, column));
+      return planFiltered(project.input(), renameConditions(conditions, oldNames))
+          .addOperator(project);
+    } else if (operator instanceof Aggregate aggregate) {
+      return aggregates.planAggregate(aggregate, planOperator(aggregate.input()));
+    } else if (operator instanceof Distinct distinct) {
+      return aggregates.planDistinct(distinct, planOperator(distinct.input()));
+    } else if (operator instanceof Window window) {
+      return windows.planWindow(window, planOperator(window.input()), conditions);
+    } else if (operator instanceof Sort sort) {
+      return windows.planLimit(sort, planOperator(sort.input()));
+    } else if (operator instanceof Join join) {
+      return planJoin(join);
+    } else if (operator instanceof SetOperation operation) {
+      return planSetOperation(operation);
+    } else if (operator instanceof SharedReference reference) {
+      return planReference(reference, conditions);
+    } else if (operator instanceof OpaqueQuery opaque && !opaque.isRowLocal()) {
+      return planGathered(
+          opaque, "a recursive CTE, a positional join, a sample with a seed or a computed LIMIT");
+    }
+    return planOperator(operator.listInputs().get(0)).addOperator(operator);
+  }
+
+  /** Returns the conditions that read only keys of {@code oldNames}, in terms of its values. */
+  private static List<JsonNode> renameConditions(
+      List<JsonNode> conditions, Map<String, String> oldNames) {
+    return conditions.stream()
+        .filter(condition -> oldNames.keySet().containsAll(SyntaxTrees.listColumns(condition)))
+        .map(condition -> SyntaxTrees.renameColumns(condition, oldNames))
+        .toList();
+  }
+
+  private Subplan planScan(Scan scan, List<JsonNode> conditions) {
+    PlanningInput input = requireNonNull(inputs.get(scan.sourceName()));
+    List<InputFilter> filters =
+        scanFilters.extractFilters(
+            renameConditions(conditions, scan.sourceColumns()), input.allFiles().columns());
+    PinnedInput pruned = filters.isEmpty() ? input.allFiles() : input.source().pinInput(filters);
+    Estimate estimate =
+        input
+            .estimate()
+            .scaleRows(
+                (double) pruned.sumSizeBytes()
+                    / (double) Math.max(1, input.allFiles().sumSizeBytes()));
+    Subplan subplan =
+        Subplan.scanSource(
+            new Source.InputScan(
+                factory.createName("scan"),
+                ReadMode.SPLIT,
+                input.source(),
+                pruned,
+                new TreeSet<>(scan.sourceColumns().values()),
+                estimate,
+                null),
+            scan.sourceColumns());
+    if (settings.splitInput() != null && !settings.splitInput().equals(scan.sourceName())) {
+      return exchanges.gatherRows(
+          subplan, "the input '" + scan.sourceName() + "' beside its split input");
+    }
+    List<String> keys =
+        scan.listColumns().stream()
+            .filter(column -> Objects.equals(scan.sourceColumns().get(column), settings.splitKey()))
+            .toList();
+    return keys.isEmpty() ? subplan : exchanges.partitionRows(subplan, keys);
+  }
+
+  private Subplan planJoin(Join join) {
+    // Without this memory, nested subqueries would be planned an exponential number of times.
+    Optional<Subplan> local =
+        distributedJoins.contains(join)
+            ? Optional.empty()
+            : SubqueryLocalizer.localizeJoin(this, factory, join);
+    if (local.isPresent()) {
+      return local.get();
+    }
+    distributedJoins.add(join);
+    return joins.planJoin(join, planOperator(join.left()), planOperator(join.right()));
+  }
+
+  private Subplan planSetOperation(SetOperation operation) {
+    // Only here does DuckDB leave collations implicit, and the hash would ignore them.
+    if (!operation.isConcatenation() && statement.hasCollation()) {
+      return planGathered(operation, "EXCEPT or INTERSECT and a collation");
+    }
+    List<Subplan> branches = operation.listInputs().stream().map(this::planOperator).toList();
+    if (branches.stream().allMatch(exchanges::fitsOneBatch)) {
+      return combineInputs(operation, branches.stream().map(Subplan::toSingle).toList(), Map.of());
+    }
+    // A stage runs the batches of its scans before those of its exchanges.
+    boolean mustKeepOrder =
+        allOperators.stream().anyMatch(Operator::isOrderSensitive)
+            && !branches.stream()
+                .allMatch(
+                    branch ->
+                        !branch.isSingle()
+                            && branch.listDividedSources().stream()
+                                .allMatch(Source.InputScan.class::isInstance));
+    List<Subplan> divided = new ArrayList<>();
+    Map<String, Map<String, String>> origins = new HashMap<>();
+    for (Subplan branch : branches) {
+      List<String> columns = operation.branches().get(divided.size()).columns();
+      Subplan rows;
+      if (operation.isConcatenation()) {
+        rows =
+            branch.isSingle() || mustKeepOrder
+                ? exchanges.exchangeRows(branch, ReadMode.SPLIT, List.of())
+                : branch;
+      } else {
+        rows =
+            exchanges.partitionRows(
+                operation.keyword().endsWith("ALL") ? branch : aggregates.reduceDuplicates(branch),
+                columns);
+      }
+      for (int index = 0; index < columns.size(); index++) {
+        origins
+            .computeIfAbsent(operation.columns().get(index), unused -> new HashMap<>())
+            .putAll(rows.getOrigin(columns.get(index)));
+      }
+      divided.add(rows);
+    }
+    return combineInputs(operation, divided, origins);
+  }
+
+  private Subplan planGathered(Operator operator, String operatorName) {
+    return combineInputs(
+        operator,
+        operator.listInputs().stream()
+            .map(input -> exchanges.gatherRows(planOperator(input), operatorName))
+            .toList(),
+        Map.of());
+  }
+
+  private static Subplan combineInputs(
+      Operator operator, List<Subplan> subplans, Map<String, Map<String, String>> origins) {
+    Iterator<Subplan> iterator = subplans.iterator();
+    return Subplan.combineInputs(
+        operator.mapInputs(input -> iterator.next().root()), subplans, origins);
+  }
+
+  /**
+   * A plain scan costs less to repeat than to store. Any other CTE is computed once, by a stage.
+   */
+  private Subplan planReference(SharedReference reference, List<JsonNode> conditions) {
+    Operator definition = reference.query().definition();
+    if (settings.splitKey() == null
+        ? Determinism.repeatsOrder(definition)
+        : Determinism.repeatsGroups(definition)) {
+      Operator pruned = ColumnPruner.pruneColumns(definition, reference.sourceColumns().values());
+      return planFiltered(Project.renameColumns(pruned, reference.sourceColumns()), conditions);
+    }
+    PendingStage stage = sharedStages.get(reference.query().name());
+    if (stage == null) {
+      stage = exchanges.createStage(planOperator(definition), List.of(), null);
+      // Hashing keeps the order only of rows with equal keys.
+      if (allOperators.stream().noneMatch(Operator::isOrderSensitive)) {
+        stage.allowKeyChoice();
+      }
+      sharedStages.put(reference.query().name(), stage);
+    }
+    return exchanges.readStage(stage, ReadMode.SPLIT, reference.sourceColumns());
+  }
+
+  /** Returns {@code operator} as a broadcast to the batches of {@code probe}, if it is small. */
+  Optional<Subplan> findBroadcast(Operator operator, Subplan probe) {
+    Subplan build = planOperator(operator);
+    return build.sources().isEmpty() || joins.isBroadcastCheaper(build, probe)
+        ? Optional.of(exchanges.broadcastRows(build))
+        : Optional.empty();
+  }
+
+  /** Returns whether nothing but {@code operator} reads {@code query}. */
+  boolean holdsAllReferences(Operator operator, SharedQuery query) {
+    Predicate<Operator> isReference =
+        other ->
+            other instanceof SharedReference reference
+                && reference.query().name().equals(query.name());
+    return SharedReference.listAllOperators(operator).stream().filter(isReference).count()
+        == allOperators.stream().filter(isReference).count();
+  }
+
+  /**
+   * Returns whether DuckDB added {@code window} only to tell the outer rows of a subquery apart.
+   */
+  boolean isRowId(Window window) {
+    return !statement.hasFramedRowNumber()
+        && window.keys().isEmpty()
+        && window.calls().values().stream()
+            .map(Expression::getTree)
+            .allMatch(
+                call -> SelectStatement.isFramedRowNumber(call) && call.path("orders").isEmpty());
+  }
+}

@@ -1,0 +1,278 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.StageSink;
+import dev.stagewrite.query.plan.StageSource;
+import dev.stagewrite.query.plan.TableSink;
+import dev.stagewrite.query.relation.Expression;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SqlPrinter;
+import dev.stagewrite.query.relation.UnsupportedPlanException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the stages that a subplan needs, prints their SQL and lets DuckDB derive their types. */
+final class StageGraphBuilder {
+  /**
+   * DuckDB evaluates a shorter IN list faster as comparisons than as the join that it would choose.
+   */
+  private static final int LONG_IN_LIST_LENGTH = 16;
+
+  private static final Pattern INEXACT_TYPE_PATTERN =
+      Pattern.compile("FLOAT|DOUBLE|INTERVAL|COLLATE|VARIANT");
+
+  private final PlanningContext context;
+  private final List<StagePlan> stages = new ArrayList<>();
+  private final List<List<BatchDescription>> batches = new ArrayList<>();
+  private final Map<PendingStage, Integer> indexes = new HashMap<>();
+  private final Set<PendingStage> partitionedStages = new HashSet<>();
+  private boolean isOrderSensitive;
+
+  StageGraphBuilder(PlanningContext context) {
+    this.context = context;
+  }
+
+  /** Returns the graph whose last stage writes {@code result} as {@code expectedColumns}. */
+  PlannedGraph buildGraph(Subplan subplan, Relation result, List<Column> expectedColumns) {
+    Set<PendingStage> producers = new LinkedHashSet<>();
+    collectProducers(subplan, producers);
+    producers.forEach(this::addExchangeStage);
+    String sql =
+        SqlPrinter.formatRelation(
+            result.mapOperator(unused -> subplan.root()),
+            expectedColumns.stream().map(column -> Sql.quoteIdentifier(column.name())).toList());
+    List<Column> columns = context.engine().describeQuery(bindSources(subplan, sql));
+    if (!columns.equals(expectedColumns)) {
+      throw new UnsupportedPlanException(
+          "a plan with the columns " + columns + " in place of " + expectedColumns);
+    }
+    addStage(subplan, sql, new TableSink(), null);
+    return new PlannedGraph(stages, batches);
+  }
+
+  /** A join's build side precedes its probe side, whose stage record depends on it. */
+  private void collectProducers(Subplan subplan, Set<PendingStage> producers) {
+    isOrderSensitive |= subplan.root().streamOperators().anyMatch(Operator::isOrderSensitive);
+    List<Source> sources = new ArrayList<>(subplan.sources());
+    sources.sort(
+        Comparator.comparing(
+            source ->
+                subplan.joinOptions().stream()
+                    .anyMatch(option -> option.probeView().equals(source.viewName()))));
+    for (Source source : sources) {
+      if (source instanceof Source.StageResult result) {
+        if (result.mode() == ReadMode.PARTITIONED) {
+          partitionedStages.add(result.producer());
+        }
+        if (!producers.contains(result.producer())) {
+          collectProducers(result.producer().getSubplan(), producers);
+          producers.add(result.producer());
+        }
+      }
+    }
+  }
+
+  private void addExchangeStage(PendingStage stage) {
+    Subplan subplan = stage.getSubplan();
+    List<String> names = subplan.root().listColumns();
+    Function<Operator, String> printer =
+        root -> SqlPrinter.formatRelation(new Relation(root, names, List.of()), names);
+    String sql = printer.apply(subplan.root());
+    ExchangeSink sink =
+        new ExchangeSink(
+            describeColumns(bindSources(subplan, sql)),
+            partitionedStages.contains(stage) ? stage.getKeyColumns() : List.of());
+    Operator unreducedRoot = stage.getUnreducedRoot();
+    indexes.put(stage, stages.size());
+    addStage(
+        subplan,
+        sql,
+        sink,
+        unreducedRoot == null || sink.keyColumns().isEmpty() ? null : printer.apply(unreducedRoot));
+  }
+
+  /** Returns {@code sql} over a row of typed NULLs for each source. */
+  private String bindSources(Subplan subplan, String sql) {
+    StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
+    for (Source source : subplan.sources()) {
+      Stream<ExchangeColumn> columns =
+          source instanceof Source.InputScan scan
+              ? scan.input().columns().stream()
+                  .filter(column -> scan.columns().contains(column.name()))
+                  .map(ExchangeColumn::of)
+              : getSink((Source.StageResult) source).columns().stream();
+      definitions.add(
+          columns
+              .map(
+                  column -> ", " + column.typedNull() + " AS " + Sql.quoteIdentifier(column.name()))
+              .collect(
+                  Collectors.joining(
+                      "", source.viewName() + " AS (SELECT 1 AS " + source.viewName(), ")")));
+    }
+    return definitions + "FROM (" + sql + ")";
+  }
+
+  private ExchangeSink getSink(Source.StageResult source) {
+    return (ExchangeSink) stages.get(requireNonNull(indexes.get(source.producer()))).sink();
+  }
+
+  private List<ExchangeColumn> describeColumns(String sql) {
+    List<Column> columns = context.engine().describeQuery(sql);
+    if (!context.statement().hasCollation()
+        && columns.stream().noneMatch(column -> column.type().contains("AGGREGATE_STATE"))) {
+      return columns.stream().map(ExchangeColumn::of).toList();
+    }
+    // DESCRIBE omits collations and the functions of aggregate states. An empty result has them.
+    JsonNode items =
+        context
+            .factory()
+            .parseQuery(QueryNormalizer.exportPlan(context.engine(), sql + " LIMIT 0"))
+            .path("select_list");
+    List<Expression> typedNulls =
+        items.valueStream().map(context.factory()::createExpression).toList();
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index -> new ExchangeColumn(columns.get(index).name(), typedNulls.get(index).getSql()))
+        .toList();
+  }
+
+  private void addStage(
+      Subplan subplan, String sql, StageSink sink, @Nullable String unreducedSql) {
+    List<Operator> operators = subplan.root().streamOperators().toList();
+    List<BatchDescription> stageBatches =
+        context.divider().listBatches(subplan.sources(), sink instanceof ExchangeSink);
+    checkKeyTypes(subplan);
+    Map<String, Set<String>> enumCandidates =
+        stageBatches.size() > 1 ? EnumCandidates.findCandidates(subplan) : Map.of();
+    batches.add(stageBatches);
+    stages.add(
+        new StagePlan(
+            sql,
+            StageDescriptions.describeStage(subplan),
+            subplan.sources().stream()
+                .map(source -> toStageSource(source, enumCandidates))
+                .toList(),
+            sink,
+            (long) subplan.estimateInputBytes(),
+            (long) subplan.estimateOutputBytes(),
+            findReproducibility(subplan.root(), sink, unreducedSql != null),
+            operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
+            StageHints.of(listDisabledOptimizers(operators), subplan.joinOptions(), unreducedSql)));
+  }
+
+  /** Equal values can hash differently if their types differ or vary by row. */
+  private void checkKeyTypes(Subplan subplan) {
+    Map<String, List<String>> typesByView = new HashMap<>();
+    for (Source source : subplan.sources()) {
+      if (source instanceof Source.StageResult result && source.mode() == ReadMode.PARTITIONED) {
+        ExchangeSink sink = getSink(result);
+        List<String> types =
+            sink.keyColumns().stream()
+                .flatMap(key -> sink.columns().stream().filter(column -> column.name().equals(key)))
+                .map(ExchangeColumn::typedNull)
+                .toList();
+        if (types.stream().anyMatch(type -> type.contains("VARIANT"))) {
+          throw new UnsupportedPlanException("a key of type VARIANT");
+        }
+        typesByView.put(source.viewName(), types);
+      }
+    }
+    boolean hasUnion =
+        subplan
+            .root()
+            .streamOperators()
+            .anyMatch(
+                operator ->
+                    operator instanceof SetOperation operation && operation.isConcatenation());
+    if (!hasUnion
+        && !context.statement().hasCollation()
+        && Set.copyOf(typesByView.values()).size() > 1) {
+      throw new UnsupportedPlanException("join keys of different types: " + typesByView.values());
+    }
+  }
+
+  private StageSource toStageSource(Source source, Map<String, Set<String>> enumCandidates) {
+    if (source instanceof Source.InputScan scan) {
+      return new ScanSource(
+          scan.viewName(),
+          scan.input().name(),
+          scan.mode(),
+          scan.columns(),
+          scan.input().filters(),
+          scan.mode() == ReadMode.WHOLE ? scan.input().files() : List.of(),
+          enumCandidates.getOrDefault(scan.viewName(), Set.of()));
+    }
+    return new ExchangeSource(
+        source.viewName(),
+        requireNonNull(indexes.get(((Source.StageResult) source).producer())),
+        source.mode());
+  }
+
+  private Reproducibility findReproducibility(
+      Operator root, StageSink sink, boolean hasAlternative) {
+    if (Determinism.repeatsOrder(root)) {
+      return Reproducibility.SAME_ORDER;
+    }
+    boolean isExactAggregate =
+        Determinism.isExactAggregate(root)
+            && !hasAlternative
+            && sink instanceof ExchangeSink exchange
+            && exchange.columns().stream()
+                .noneMatch(
+                    column ->
+                        INEXACT_TYPE_PATTERN
+                            .matcher(column.typedNull().replace("NULL AS VARIANT", ""))
+                            .find());
+    return !isOrderSensitive
+            && Determinism.repeatsRows(isExactAggregate ? root.listInputs().get(0) : root)
+        ? Reproducibility.SAME_ROWS
+        : Reproducibility.NONE;
+  }
+
+  /** A batch knows only its own part of each input, and would order the joins by that. */
+  private static List<String> listDisabledOptimizers(List<Operator> operators) {
+    boolean hasLongList =
+        operators.stream()
+            .flatMap(operator -> operator.listExpressions().stream())
+            .flatMap(expression -> PlanJson.listObjects(expression.getTree()).stream())
+            .anyMatch(
+                node ->
+                    PlanJson.getType(node).endsWith("_IN")
+                        && node.path("children").size() > LONG_IN_LIST_LENGTH);
+    // The rewriter turns avg() into a division, whose last digit can differ from that of two
+    // phases.
+    return Stream.concat(
+            Stream.of("join_order", "aggregate_function_rewriter"),
+            hasLongList ? Stream.empty() : Stream.of("in_clause"))
+        .toList();
+  }
+}

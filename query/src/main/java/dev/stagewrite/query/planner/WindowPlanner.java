@@ -1,0 +1,188 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.relation.AggregateCall;
+import dev.stagewrite.query.relation.ColumnPruner;
+import dev.stagewrite.query.relation.Expression;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.JoinKey;
+import dev.stagewrite.query.relation.JoinType;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.SharedQuery;
+import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.Sort;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.relation.Window;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Distributes window functions and top-N. */
+final class WindowPlanner {
+  /** The functions whose value for a row can only fall when other rows are removed. */
+  static final Set<String> RANK_FUNCTIONS =
+      Set.of("row_number", "rank", "dense_rank", "rank_dense");
+
+  /** A partition with more rows takes one batch far longer than a join with its aggregates does. */
+  private static final double LARGE_PARTITION_ROW_COUNT = 20_000_000;
+
+  private final ExpressionFactory factory;
+  private final ExchangePlanner exchanges;
+  private final Function<Operator, Subplan> distributor;
+
+  WindowPlanner(
+      ExpressionFactory factory,
+      ExchangePlanner exchanges,
+      Function<Operator, Subplan> distributor) {
+    this.factory = factory;
+    this.exchanges = exchanges;
+    this.distributor = distributor;
+  }
+
+  /**
+   * Returns {@code window} over {@code input}; rows that fail {@code conditions} may be missing.
+   */
+  Subplan planWindow(Window window, Subplan input, List<JsonNode> conditions) {
+    List<String> keys = window.keys();
+    Optional<Subplan> grouped = exchanges.findGrouped(input, keys, true);
+    if (grouped.isPresent()) {
+      return grouped.get().addOperator(window);
+    }
+    OptionalLong rankLimit = findRankLimit(window, conditions);
+    if (rankLimit.isPresent() && exchanges.isReductionUseful(input, keys)) {
+      Expression rank = Expression.ofColumn(window.calls().keySet().iterator().next());
+      Subplan ranked = input.addOperator(window);
+      Subplan reduced =
+          ranked
+              .addOperator(
+                  new Filter(
+                      ranked.root(),
+                      List.of(Expression.of("%s <= " + rankLimit.getAsLong(), rank))))
+              .selectColumns(input.root().listColumns(), Map.of())
+              .withEstimate(
+                  input
+                      .estimate()
+                      .limitRows(
+                          input.estimate().countGroups(keys) * (double) rankLimit.getAsLong()));
+      return exchanges.exchangeReducedRows(input, reduced, keys, input.root()).addOperator(window);
+    }
+    boolean hasLargePartitions =
+        keys.isEmpty()
+            || input.estimate().rowCount()
+                > LARGE_PARTITION_ROW_COUNT * input.estimate().countGroups(keys);
+    if (hasLargePartitions
+        && window.calls().values().stream()
+            .allMatch(call -> Window.isPartitionAggregate(call.getTree()))) {
+      return distributor.apply(rewriteAsJoin(window));
+    }
+    return exchanges.groupRows(input, keys, "a window without PARTITION BY").addOperator(window);
+  }
+
+  /**
+   * Returns the highest rank that {@code conditions} accept, if the window computes only a rank.
+   */
+  private static OptionalLong findRankLimit(Window window, List<JsonNode> conditions) {
+    Map.Entry<String, Expression> call = window.calls().entrySet().iterator().next();
+    JsonNode tree = call.getValue().getTree();
+    if (window.calls().size() > 1
+        || window.isVolatile()
+        || !RANK_FUNCTIONS.contains(SyntaxTrees.getFunctionName(tree))
+        || !tree.path("arg_orders").isEmpty()) {
+      return OptionalLong.empty();
+    }
+    return conditions.stream()
+        .filter(
+            condition ->
+                Set.of(
+                        "COMPARE_EQUAL",
+                        "COMPARE_LESSTHAN",
+                        "COMPARE_LESSTHANOREQUALTO",
+                        "COMPARE_BETWEEN")
+                    .contains(PlanJson.getType(condition)))
+        .filter(
+            condition ->
+                SyntaxTrees.findColumn(condition.path(condition.has("input") ? "input" : "left"))
+                    .equals(Optional.of(call.getKey())))
+        .flatMapToLong(
+            condition ->
+                SyntaxTrees.findInteger(condition.path(condition.has("upper") ? "upper" : "right"))
+                    .stream())
+        .map(limit -> Math.max(0, limit))
+        .min();
+  }
+
+  /** Joins each row to the aggregates of its partition. */
+  private Operator rewriteAsJoin(Window window) {
+    SharedQuery rows = new SharedQuery(factory.createName("shared"), window.input(), false);
+    Map<String, String> ownColumns = new LinkedHashMap<>();
+    Map<String, String> copiedColumns = new LinkedHashMap<>();
+    Map<String, String> newNames = new HashMap<>();
+    for (String column : window.input().listColumns()) {
+      String newName = factory.createColumn();
+      ownColumns.put(column, column);
+      copiedColumns.put(newName, column);
+      newNames.put(column, newName);
+    }
+    Map<String, AggregateCall> calls = new LinkedHashMap<>();
+    window
+        .calls()
+        .forEach(
+            (column, call) -> {
+              JsonNode tree = SyntaxTrees.renameColumns(call.getTree(), newNames);
+              calls.put(
+                  column,
+                  new AggregateCall(
+                      SyntaxTrees.getFunctionName(tree),
+                      SyntaxTrees.listArguments(tree).stream()
+                          .map(factory::createExpression)
+                          .toList(),
+                      tree.path("distinct").asBoolean(),
+                      List.of(),
+                      tree.hasNonNull("filter_expr")
+                          ? factory.createExpression(tree.path("filter_expr"))
+                          : null,
+                      false));
+            });
+    List<JoinKey> keys =
+        window.keys().stream()
+            .map(key -> new JoinKey(key, JoinKey.NOT_DISTINCT, requireNonNull(newNames.get(key))))
+            .toList();
+    Aggregate totals =
+        new Aggregate(
+            new SharedReference(rows, copiedColumns),
+            keys.stream().map(JoinKey::rightColumn).toList(),
+            calls,
+            List.of());
+    return ColumnPruner.pruneColumns(
+        new Join(
+            JoinType.INNER,
+            false,
+            new SharedReference(rows, ownColumns),
+            totals,
+            keys,
+            List.of(),
+            null),
+        window.listColumns());
+  }
+
+  /** Returns {@code sort}, which has a limit or an offset, over {@code input}. */
+  Subplan planLimit(Sort sort, Subplan input) {
+    if (sort.limit() == null || exchanges.fitsOneBatch(input)) {
+      return exchanges.gatherRows(input, "OFFSET without LIMIT").addOperator(sort);
+    }
+    Subplan reduced =
+        input.addOperator(new Sort(input.root(), sort.order(), sort.limit() + sort.offset(), 0));
+    return exchanges.exchangeReducedRows(input, reduced, List.of(), null).addOperator(sort);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.stagewrite.query.relation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Reads a common table expression.
+ *
+ * @param sourceColumns the name in the definition of each output column
+ */
+public record SharedReference(SharedQuery query, Map<String, String> sourceColumns)
+    implements Operator {
+  @Override
+  public List<String> listColumns() {
+    return List.copyOf(sourceColumns.keySet());
+  }
+
+  @Override
+  public List<Operator> listInputs() {
+    return List.of();
+  }
+
+  @Override
+  public Operator mapInputs(UnaryOperator<Operator> mapper) {
+    return this;
+  }
+
+  /** Returns the operators of {@code root}, and those of each shared query that it needs, once. */
+  public static List<Operator> listAllOperators(Operator root) {
+    List<Operator> operators = new ArrayList<>(root.streamOperators().toList());
+    Set<String> visitedNames = new HashSet<>();
+    for (int index = 0; index < operators.size(); index++) {
+      if (operators.get(index) instanceof SharedReference reference
+          && visitedNames.add(reference.query().name())) {
+        reference.query().definition().streamOperators().forEach(operators::add);
+      }
+    }
+    return operators;
+  }
+}

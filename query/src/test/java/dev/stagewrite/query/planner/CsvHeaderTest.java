@@ -1,0 +1,94 @@
+package dev.stagewrite.query.planner;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.query.QueryRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first row of a CSV file is a header only if the file, the query or the table shows it. */
+class CsvHeaderTest extends QueryTestBase {
+  private static final String ROWS = "Rotterdam,Netherlands\nHamburg,Germany\n";
+
+  @BeforeEach
+  void addInputs() {
+    fixture.addInput(
+        "e", "FROM (VALUES ('Rotterdam', 1), ('Hamburg', 2), ('Busan', 3)) t(port, v)", 2);
+    fixture.executeSql(
+        "CREATE TABLE ports AS FROM (VALUES ('Rotterdam', 'Netherlands'), ('Hamburg', 'Germany')) t(Port, Country)");
+  }
+
+  private void assertAmbiguous(String sql, String firstRow) {
+    assertThatThrownBy(() -> fixture.openJob(fixture.createRequest(sql)), "%s", sql)
+        .hasMessageContainingAll(firstRow, "ports.csv", "a header or data");
+  }
+
+  @Test
+  void refusesEveryQueryThatWouldLoseTheFirstRow() {
+    fixture.addCsvInput("ports", ROWS);
+    for (String sql :
+        List.of(
+            "FROM ports",
+            "SELECT count(*) AS port_count FROM ports",
+            "SELECT v, b FROM e JOIN ports p(a, b) ON port = a",
+            "SELECT #1 AS rotterdam FROM ports ORDER BY rotterdam",
+            "SELECT p FROM ports p",
+            // The subquery's column is that of the outer query.
+            "FROM e WHERE port IN (SELECT port FROM ports)")) {
+      assertAmbiguous(sql, "[Rotterdam, Netherlands]");
+    }
+    fixture.addCsvInput("ports", "Rotterdam,12\nHamburg,15\n");
+    assertAmbiguous("FROM ports", "[Rotterdam, 12]");
+    fixture.addCsvInput("ports", "rotterdam\nhamburg\n");
+    assertAmbiguous("FROM ports", "[rotterdam]");
+    fixture.addCsvInput("ports", "unknown\nHamburg\n");
+    assertAmbiguous("FROM e WHERE port NOT IN (FROM ports)", "[unknown]");
+  }
+
+  @Test
+  void refusesFirstRowThatOnlyLooksLikeColumnNames() {
+    fixture.addCsvInput("ports", "unknown,none\n" + ROWS);
+    assertAmbiguous("FROM ports", "[unknown, none]");
+    for (String placeholder : List.of("N/A", "NULL", "\\N", "-")) {
+      fixture.addCsvInput("ports", "Rotterdam," + placeholder + "\nHamburg,15\n");
+      assertAmbiguous("FROM ports", "[Rotterdam, " + placeholder + "]");
+    }
+  }
+
+  @Test
+  void refusesFilesThatStartWithTheSameDataRow() {
+    fixture.addCsvInput("ports", ROWS, ROWS);
+    assertAmbiguous("FROM ports", "[Rotterdam, Netherlands]");
+  }
+
+  @Test
+  void acceptsHeaderWhoseNamesTheQueryUses() {
+    fixture.addCsvInput("ports", "Port,Country\n" + ROWS);
+    for (String sql :
+        List.of(
+            "SELECT country FROM ports",
+            "SELECT * EXCLUDE (port) FROM ports",
+            "FROM e JOIN ports USING (port)",
+            "FROM e NATURAL JOIN ports",
+            "SELECT count(*) AS port_count FROM (SELECT \"Port\", \"Country\" FROM \"ports\")",
+            "FROM e WHERE port IN (SELECT port FROM ports)")) {
+      fixture.runAndCompare(fixture.createRequest(sql), 1);
+    }
+  }
+
+  @Test
+  void acceptsHeaderThatDiffersFromTheRows() {
+    fixture.addCsvInput("ports", "Port,Zip\nRotterdam,03011\nHamburg,20457\n");
+    fixture.runAndCompare(fixture.createRequest("SELECT count(*) AS port_count FROM ports"), 1);
+  }
+
+  @Test
+  void acceptsHeaderThatNamesTheColumnsOfTheExistingTable() {
+    fixture.addCsvInput("ports", "Port,Country\n" + ROWS);
+    QueryRequest first = fixture.createRequest("SELECT Port, Country FROM ports");
+    fixture.runAndCompare(first, 1);
+    fixture.runAndCompare(
+        QueryRequest.of("second", first.table(), "FROM ports", first.inputs()), 1);
+  }
+}
