@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -35,15 +36,17 @@ public final class ResultStream implements AutoCloseable {
     }
   }
 
-  List<DuckDbType.Field> getColumns() {
+  List<SqlType.Field> getColumns() {
     try {
       ResultSetMetaData metadata = statement.getMetaData();
-      List<DuckDbType.Field> columns = new ArrayList<>();
+      List<SqlType.Field> columns = new ArrayList<>();
       for (int index = 1; index <= metadata.getColumnCount(); index++) {
+        // The driver omits the labels of an ENUM, which the encoder reads from its vectors.
+        String typeName = metadata.getColumnTypeName(index);
         columns.add(
-            new DuckDbType.Field(
+            new SqlType.Field(
                 metadata.getColumnName(index),
-                DuckDbType.parseType(metadata.getColumnTypeName(index))));
+                SqlType.parse(typeName.equals("ENUM") ? "ENUM('')" : typeName)));
       }
       return columns;
     } catch (SQLException e) {

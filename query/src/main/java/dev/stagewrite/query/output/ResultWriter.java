@@ -2,6 +2,9 @@ package dev.stagewrite.query.output;
 
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.encoder.ChunkEncoder;
+import dev.stagewrite.query.encoder.EncodedFile;
+import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.engine.Engine;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

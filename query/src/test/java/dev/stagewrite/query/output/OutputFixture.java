@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.query.encoder.EncodedFile;
+import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
+import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,5 +169,17 @@ class OutputTypesTest {
                     "SELECT " + value + " AS v",
                     fixture.startSpec("SELECT NULL::" + type + " AS v").build()))
         .hasMessageStartingWith("Column 'v' has the value " + value);
+  }
+
+  @Test
+  void storesNanosecondsInAFormatVersion3Column() {
+    String sql = "SELECT TIMESTAMP_NS '1969-12-31 23:59:59.000000001' AS v";
+    PartitionSpec spec =
+        PartitionSpec.builderFor(OutputTypes.toSchema(fixture.engine, sql, true)).day("v").build();
+    fixture.assertSameRows(fixture.encodeFiles(sql, spec), sql);
+    String microseconds = "SELECT TIMESTAMP '2027-01-07 01:02:03.456789' AS v";
+    fixture.assertSameRows(fixture.encodeFiles(microseconds, spec), microseconds);
+    assertThatThrownBy(() -> fixture.encodeFiles("SELECT TIMESTAMP '9999-01-01' AS v", spec))
+        .hasMessageContaining("beyond the 64-bit range");
   }
 }

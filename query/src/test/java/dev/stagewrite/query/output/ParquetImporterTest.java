@@ -17,6 +17,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.query.encoder.EncodedFile;
+import dev.stagewrite.query.encoder.FileOptions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

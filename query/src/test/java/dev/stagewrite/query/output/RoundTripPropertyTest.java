@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
 import java.util.Random;

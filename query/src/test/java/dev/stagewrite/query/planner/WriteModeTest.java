@@ -8,7 +8,7 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.output.FileOptions;
+import dev.stagewrite.query.encoder.FileOptions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -155,7 +155,7 @@ final class ColumnWriter {
     long seenCount = chunk.getStatistics().getEntryCount();
     int maximumCount =
         switch (column.type().typeId()) {
-          case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP ->
+          case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMP_NANO ->
               (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
           default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
         };

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +7,8 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.NumberConverter;
 import dev.stagewrite.query.engine.EnumLayout;
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlType.Kind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -25,7 +27,7 @@ final class VectorReader {
   private static final int MAXIMUM_VALUE_BYTES = 256 << 20;
 
   private final LeafColumn column;
-  private final String sourceName;
+  private final Kind sourceKind;
   private final boolean isUnsigned;
   private final boolean isString;
   private final @Nullable ValueBuffer enumLabels;
@@ -45,27 +47,29 @@ final class VectorReader {
   private boolean hasOnlyInlineStrings;
 
   /** A null {@code source} has only NULL values. */
-  VectorReader(LeafColumn column, @Nullable DuckDbType source) {
+  VectorReader(LeafColumn column, @Nullable SqlType source) {
     this.column = column;
     fixedLength = ParquetSchema.getFixedLength(column.type());
     isUuid = column.type().typeId() == Type.TypeID.UUID;
-    sourceName = source == null ? "NULL" : source.name();
-    isUnsigned = sourceName.startsWith("U") || sourceName.equals("ENUM");
-    isString = Set.of("VARCHAR", "JSON", "BLOB").contains(sourceName);
-    enumLabels = sourceName.equals("ENUM") ? new ValueBuffer(true) : null;
+    sourceKind = source == null ? Kind.NULL : source.getKind();
+    isUnsigned =
+        Set.of(Kind.UTINYINT, Kind.USMALLINT, Kind.UINTEGER, Kind.UBIGINT, Kind.UHUGEINT, Kind.ENUM)
+            .contains(sourceKind);
+    isString = Set.of(Kind.VARCHAR, Kind.JSON, Kind.BLOB).contains(sourceKind);
+    enumLabels = sourceKind == Kind.ENUM ? new ValueBuffer(true) : null;
     needsConversion =
         source != null
             && NumberConverter.needsConversion(
-                OutputTypes.toPrimitiveType(column.name(), source), column.type());
-    sourceScale = sourceName.equals("DECIMAL") ? requireNonNull(source).parameters().get(1) : 0;
+                ColumnTypes.toPrimitiveType(column.name(), source), column.type());
+    sourceScale = sourceKind == Kind.DECIMAL ? requireNonNull(source).getScale() : 0;
     widthBytes =
-        switch (sourceName) {
-          case "BOOLEAN", "TINYINT", "UTINYINT" -> 1;
-          case "SMALLINT", "USMALLINT" -> 2;
-          case "INTEGER", "UINTEGER", "FLOAT", "DATE" -> 4;
-          case "HUGEINT", "UHUGEINT", "UUID", "VARCHAR", "JSON", "BLOB" -> 16;
-          case "DECIMAL" -> {
-            int precision = requireNonNull(source).parameters().get(0);
+        switch (sourceKind) {
+          case BOOLEAN, TINYINT, UTINYINT -> 1;
+          case SMALLINT, USMALLINT -> 2;
+          case INTEGER, UINTEGER, FLOAT, DATE -> 4;
+          case HUGEINT, UHUGEINT, UUID, VARCHAR, JSON, BLOB -> 16;
+          case DECIMAL -> {
+            int precision = requireNonNull(source).getPrecision();
             yield precision <= 4 ? 2 : precision <= 9 ? 4 : precision <= 18 ? 8 : 16;
           }
           default -> 8;
@@ -243,16 +247,16 @@ final class VectorReader {
     return isUnsigned ? value & -1L >>> (64 - 8 * widthBytes) : value;
   }
 
-  /** Converts to microseconds or to double, and refuses the values that Iceberg lacks. */
+  /** Converts to the column's time unit or to double, and refuses the values that Iceberg lacks. */
   private void convertNumbers(long[] words, int start, int end) {
     switch (column.type().typeId()) {
       case DATE -> checkFinite(words, start, end, Integer.MAX_VALUE);
-      case TIMESTAMP -> {
+      case TIMESTAMP, TIMESTAMP_NANO -> {
         checkFinite(words, start, end, Long.MAX_VALUE);
-        convertToMicroseconds(words, start, end);
+        convertTimeUnit(words, start, end);
       }
       case TIME -> {
-        convertToMicroseconds(words, start, end);
+        convertTimeUnit(words, start, end);
         if (Arrays.stream(words, start, end).anyMatch(time -> time >= MICROSECONDS_PER_DAY)) {
           throw column.refuseValue("the time 24:00:00");
         }
@@ -274,20 +278,28 @@ final class VectorReader {
     }
   }
 
-  private void convertToMicroseconds(long[] words, int start, int end) {
-    if (sourceName.endsWith("_NS")) {
+  private void convertTimeUnit(long[] words, int start, int end) {
+    long sourceUnitNanos =
+        switch (sourceKind) {
+          case TIME_NS, TIMESTAMP_NS, TIMESTAMPTZ_NS -> 1;
+          case TIMESTAMP_MS -> 1_000_000;
+          case TIMESTAMP_S -> 1_000_000_000;
+          default -> 1000;
+        };
+    long columnUnitNanos = column.type().typeId() == Type.TypeID.TIMESTAMP_NANO ? 1 : 1000;
+    if (sourceUnitNanos < columnUnitNanos) {
       for (int index = start; index < end; index++) {
-        if (words[index] % 1000 != 0) {
+        if (words[index] % columnUnitNanos != 0) {
           throw column.refuseValue("a value with a fraction of a microsecond");
         }
-        words[index] /= 1000;
+        words[index] /= columnUnitNanos;
       }
-    } else if (sourceName.endsWith("_MS") || sourceName.endsWith("_S")) {
-      long factor = sourceName.endsWith("_MS") ? 1000 : 1_000_000;
+    } else if (sourceUnitNanos > columnUnitNanos) {
+      long factor = sourceUnitNanos / columnUnitNanos;
       long limit = Long.MAX_VALUE / factor;
       for (int index = start; index < end; index++) {
         if (words[index] > limit || words[index] < -limit) {
-          throw column.refuseValue("a value beyond the range of 64-bit microseconds");
+          throw column.refuseValue("a value beyond the 64-bit range of its time unit");
         }
         words[index] *= factor;
       }

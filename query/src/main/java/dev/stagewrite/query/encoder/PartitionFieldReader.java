@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +20,7 @@ import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MapType;
 import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.NanoSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeType;
@@ -121,6 +122,10 @@ final class ParquetSchema {
           .setScale(decimal.scale())
           .setLogicalType(
               LogicalType.DECIMAL(new DecimalType(decimal.scale(), decimal.precision())));
+    } else if (type instanceof Types.TimestampNanoType timestamp) {
+      element.setLogicalType(
+          LogicalType.TIMESTAMP(
+              new TimestampType(timestamp.shouldAdjustToUTC(), TimeUnit.NANOS(new NanoSeconds()))));
     } else if (type instanceof Types.TimestampType timestamp) {
       element
           .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
@@ -148,7 +153,7 @@ final class ParquetSchema {
     return switch (type.typeId()) {
       case BOOLEAN -> Type.BOOLEAN;
       case INTEGER, DATE -> Type.INT32;
-      case LONG, TIME, TIMESTAMP -> Type.INT64;
+      case LONG, TIME, TIMESTAMP, TIMESTAMP_NANO -> Type.INT64;
       case FLOAT -> Type.FLOAT;
       case DOUBLE -> Type.DOUBLE;
       case STRING, BINARY -> Type.BYTE_ARRAY;

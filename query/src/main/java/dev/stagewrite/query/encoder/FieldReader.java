@@ -1,8 +1,11 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.NumberConverter;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlType.Kind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FieldReader {
   private final Types.NestedField field;
   private final String name;
-  private final @Nullable DuckDbType source;
+  private final @Nullable SqlType source;
   private final int sourceIndex;
   private final int repetitionLevel;
   private final int nullDefinitionLevel;
@@ -45,7 +48,7 @@ final class FieldReader {
       ParquetSchema schema,
       Types.NestedField field,
       String name,
-      @Nullable DuckDbType source,
+      @Nullable SqlType source,
       int sourceIndex,
       int repetitionLevel,
       int nullDefinitionLevel) {
@@ -60,9 +63,9 @@ final class FieldReader {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' has type %s; expected a type that converts to %s without loss",
           name,
-          source.fields().isEmpty()
-              ? OutputTypes.toPrimitiveType(name, source)
-              : source.name().toLowerCase(Locale.ROOT),
+          source.getChildren().isEmpty()
+              ? ColumnTypes.toPrimitiveType(name, source)
+              : source.getKind().name().toLowerCase(Locale.ROOT),
           type);
     }
     int step = type.isStructType() ? 0 : 1;
@@ -75,7 +78,7 @@ final class FieldReader {
                 schema,
                 type.asNestedType().fields(),
                 name + ".",
-                source == null ? List.of() : source.fields(),
+                source == null ? List.of() : source.getChildren(),
                 repetitionLevel + step,
                 getDefinitionLevel() + step);
   }
@@ -85,7 +88,7 @@ final class FieldReader {
    * lacks is NULL.
    */
   static List<FieldReader> matchColumns(
-      ParquetSchema schema, List<Types.NestedField> fields, List<DuckDbType.Field> columns) {
+      ParquetSchema schema, List<Types.NestedField> fields, List<SqlType.Field> columns) {
     return matchFields(schema, fields, "", columns, 0, 0);
   }
 
@@ -93,10 +96,10 @@ final class FieldReader {
       ParquetSchema schema,
       List<Types.NestedField> fields,
       String prefix,
-      List<DuckDbType.Field> sources,
+      List<SqlType.Field> sources,
       int repetitionLevel,
       int definitionLevel) {
-    OutputTypes.checkDistinctNames(prefix, sources);
+    ColumnTypes.checkDistinctNames(prefix, sources);
     Map<String, Integer> unmatched = new LinkedHashMap<>();
     sources.forEach(
         source -> unmatched.put(source.name().toLowerCase(Locale.ROOT), unmatched.size()));
@@ -104,8 +107,8 @@ final class FieldReader {
     for (Types.NestedField field : fields) {
       int index =
           Objects.requireNonNullElse(unmatched.remove(field.name().toLowerCase(Locale.ROOT)), -1);
-      DuckDbType source =
-          index < 0 || sources.get(index).type().name().equals("NULL")
+      SqlType source =
+          index < 0 || sources.get(index).type().getKind() == Kind.NULL
               ? null
               : sources.get(index).type();
       readers.add(
@@ -127,16 +130,17 @@ final class FieldReader {
     return readers;
   }
 
-  private boolean canStore(Type type, DuckDbType source) {
-    return switch (source.name()) {
-      case "STRUCT" -> type.isStructType();
-      case "MAP" -> type.isMapType();
-      case "LIST", "ARRAY" -> type.isListType();
-      case "BLOB" -> type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
+  private boolean canStore(Type type, SqlType source) {
+    return switch (source.getKind()) {
+      case STRUCT -> type.isStructType();
+      case MAP -> type.isMapType();
+      case LIST, ARRAY -> type.isListType();
+      case BLOB -> type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
       default -> {
-        Type sourceType = OutputTypes.toPrimitiveType(name, source);
+        Type sourceType = ColumnTypes.toPrimitiveType(name, source);
         yield type.isPrimitiveType()
             && (TypeUtil.isPromotionAllowed(sourceType, type.asPrimitiveType())
+                || SchemaAssigner.differsInTimeUnit(sourceType, type)
                 || NumberConverter.needsConversion(sourceType, type));
       }
     };
@@ -167,8 +171,8 @@ final class FieldReader {
     if (field.type().isStructType()) {
       return loadVectors(children, getStructFields(vector), count);
     }
-    if (source.name().equals("ARRAY")) {
-      int length = source.parameters().get(0);
+    if (source.getKind() == Kind.ARRAY) {
+      int length = source.getArrayLength();
       listRanges = new long[2 * count];
       Arrays.setAll(listRanges, index -> index % 2 == 0 ? (long) index / 2 * length : length);
       return loadVectors(

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import dev.stagewrite.core.job.FileMetrics;
 import java.math.BigDecimal;

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

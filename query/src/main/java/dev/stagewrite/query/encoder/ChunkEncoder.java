@@ -1,7 +1,8 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.encoder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ public final class ChunkEncoder implements AutoCloseable {
   /** Creates an encoder that passes each finished file to {@code sink}. */
   public ChunkEncoder(
       FileOptions options,
-      List<DuckDbType.Field> columns,
+      List<SqlType.Field> columns,
       LongSupplier memoryLimitBytes,
       Consumer<EncodedFile> sink) {
     this.options = options;
