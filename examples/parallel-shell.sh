@@ -10,20 +10,25 @@ process_count=${PROCESS_COUNT:-4}
 job=(--table "$1" --job-id "$2")
 shift 2
 
-opened=$("$stagewrite" job open "${job[@]}" "$@")
-batch_count=$(sed -n 's/^batchCount: //p' <<<"$opened")
-intermediate_count=$(sed -n 's/^intermediateBatchCount: //p' <<<"$opened")
+"$stagewrite" job open "${job[@]}" --adaptive "$@" >/dev/null
 
-# Runs the batches from index $1 up to, but not including, index $2: one range for each process.
-run_batches() {
-  local size=$((($2 - $1 + process_count - 1) / process_count)) first
-  ((size > 0)) || return 0
-  for ((first = $1; first < $2; first += size)); do
-    echo "$first-$((first + size < $2 ? first + size - 1 : $2 - 1))"
-  done | xargs -P "$process_count" -n 1 "$stagewrite" job run-batch "${job[@]}" --index >/dev/null
+# Divides each interval of batch indexes, such as 0-9, into one range for each process.
+divide_intervals() {
+  local interval first last size
+  for interval in "$@"; do
+    first=${interval%-*} last=${interval#*-}
+    for ((size = (last - first) / process_count + 1; first <= last; first += size)); do
+      echo "$first-$((first + size <= last ? first + size - 1 : last))"
+    done
+  done
 }
 
-# A query that groups by a key has a first stage, which must finish before the second starts.
-run_batches 0 "$intermediate_count"
-run_batches "$intermediate_count" "$batch_count"
+# Each round runs the query stages whose dependencies are staged.
+while true; do
+  status=$("$stagewrite" job status "${job[@]}")
+  IFS=', ' read -ra intervals <<<"$(sed -n 's/^runnableBatches: \([0-9]\)/\1/p' <<<"$status")"
+  ((${#intervals[@]} > 0)) || break
+  divide_intervals "${intervals[@]}" |
+    xargs -P "$process_count" -n 1 "$stagewrite" job run-batch "${job[@]}" --index >/dev/null
+done
 "$stagewrite" job commit "${job[@]}"

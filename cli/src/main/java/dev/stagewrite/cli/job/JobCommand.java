@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.job;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.core.ErrorCode;
@@ -7,6 +8,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.table.Table;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -30,16 +32,21 @@ import picocli.CommandLine.Mixin;
       FollowCommand.class
     })
 public final class JobCommand {
+  private record Status(@JsonUnwrapped JobSummary summary, @JsonUnwrapped StageListing listing) {}
+
   @Command(
       name = "status",
-      description = "Shows a job's state, its staged rows and its missing batches.",
+      description =
+          "Shows a job's state, its staged rows, its missing batches and those that can run.",
       footer = {
         "",
         "Example:",
         "  stagewrite job status --table s3://warehouse/invoices --job-id nightly-2027-01-07"
       })
   void showStatus(@Mixin JobOption job, @Mixin OutputOption output) {
-    output.printResult(new JobInspector(job.openTable()).summarizeJob(job.getJobId()));
+    Table table = job.openTable();
+    StageListing listing = StageListing.advanceStages(table, job.getJobId());
+    output.printResult(new Status(new JobInspector(table).summarizeJob(job.getJobId()), listing));
   }
 
   @Command(

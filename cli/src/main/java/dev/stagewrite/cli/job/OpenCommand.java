@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.job;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
@@ -65,6 +66,14 @@ final class OpenCommand implements Callable<Integer> {
           "Plans an open job again on the current inputs; nothing that it staged is published.")
   private boolean shouldRestart;
 
+  @Option(
+      names = "--adaptive",
+      description =
+          "Allows several barriers, and batch counts that are decided while the job runs. 'job status' gives the batches that can run.")
+  private boolean isAdaptive;
+
+  private boolean isNewJob;
+
   /**
    * The result of the command.
    *
@@ -72,26 +81,32 @@ final class OpenCommand implements Callable<Integer> {
    * @param version present if the job is already committed
    */
   private record Summary(
-      String jobId, int batchCount, int intermediateBatchCount, @Nullable Long version) {}
+      String jobId,
+      int batchCount,
+      int intermediateBatchCount,
+      @Nullable Long version,
+      @JsonUnwrapped StageListing listing) {}
 
   @Override
   public Integer call() throws IOException {
     Table table = query.getTable().openTable();
     JobOpener.OpenedJob opened =
         batchCount == null && schemaFile == null
-            ? openQueryJob(table.getEnvironment(), query.toRequest().withAdaptive(false))
+            ? openQueryJob(table.getEnvironment(), query.toRequest().withAdaptive(isAdaptive))
             : openFileJob(table);
     Job job = opened.job();
     if (job == null) {
       CommitResult result = Committer.getOutcome(query.resolveJobId(), opened.state());
-      output.printResult(new Summary(result.jobId(), result.batchCount(), 0, result.version()));
+      output.printResult(
+          new Summary(result.jobId(), result.batchCount(), 0, result.version(), StageListing.NONE));
     } else {
       output.printResult(
           new Summary(
               job.getId(),
               job.getPlan().batchCount(),
               job.getPlan().intermediateBatchCount(),
-              null));
+              null,
+              StageListing.advanceStages(job, isNewJob)));
     }
     return 0;
   }
@@ -104,11 +119,12 @@ final class OpenCommand implements Callable<Integer> {
             shouldRestart,
             head -> new QueryPlanner(environment).defineJob(request, head));
     result.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    isNewJob = result.isNew();
     return result.opened();
   }
 
   private JobOpener.OpenedJob openFileJob(Table table) {
-    if (batchCount == null || schemaFile == null || query.hasQueryOptions()) {
+    if (batchCount == null || schemaFile == null || isAdaptive || query.hasQueryOptions()) {
       throw StagewriteException.ofInvalidInput(
           "--batch-count and --schema-from go together, and exclude the options of a query");
     }

@@ -51,12 +51,7 @@ public final class ExchangeWriter implements AutoCloseable {
     int position = 1;
     for (ExchangeColumn column : sink.columns()) {
       columns.add(
-          "cast_to_type(#"
-              + position++
-              + ", "
-              + column.typedNull()
-              + ") AS "
-              + Sql.quoteIdentifier(column.name()));
+          column.formatCast("#" + position++) + " AS " + Sql.quoteIdentifier(column.name()));
     }
     return "SELECT " + columns + " FROM (" + sql + "\n)";
   }

@@ -48,10 +48,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 
 /** Builds a job from hand-written query stages, on an in-memory store. */
-final class GraphFixture {
+public final class GraphFixture {
   private static final Session SESSION = new Session("UTC", 0);
 
   private final InMemoryObjectStore store = new InMemoryObjectStore();
@@ -146,39 +147,54 @@ final class GraphFixture {
 
   /** Opens a job that publishes the last stage. */
   Job openJob(SizingSettings sizing, boolean isAdaptive) {
-    StagePlan last = stages.get(stages.size() - 1);
-    stages.set(stages.size() - 1, last.withSink(new TableSink()));
+    replaceSink(stages.size() - 1, new TableSink());
     QueryPlan plan =
-        new QueryPlan(
-            last.sql(),
-            SESSION,
-            null,
+        createPlan(
             inputs.values().stream().map(input -> input.withFiles(List.of())).toList(),
             stages,
-            1 << 20,
-            List.of(),
-            sizing,
-            InputReport.EMPTY);
-    StageGraph graph = StageGraph.of(plan, scanBatches, isAdaptive);
+            sizing);
     try (Engine engine = openReference()) {
-      TableDefinition definition =
-          SchemaAssigner.assignDefinition(
-              OutputTypes.toSchema(engine, last.sql()),
-              List.of(),
-              WriteMode.OVERWRITE,
-              Optional.empty());
-      return JobRunner.openJob(
+      return openJob(
           table,
-          new JobDefinition(
-              WriteMode.OVERWRITE,
-              definition,
-              false,
-              true,
-              graph.stages(),
-              Json.MAPPER.valueToTree(graph.plan()),
-              Map.of(),
-              Map.of()));
+          OutputTypes.toSchema(engine, plan.sql()),
+          StageGraph.of(plan, scanBatches, isAdaptive));
     }
+  }
+
+  /** Opens a job of {@code graph}, whose result has {@code schema}. */
+  public static Job openJob(Table table, Schema schema, StageGraph graph) {
+    TableDefinition definition =
+        SchemaAssigner.assignDefinition(schema, List.of(), WriteMode.OVERWRITE, Optional.empty());
+    return JobRunner.openJob(
+        table,
+        new JobDefinition(
+            WriteMode.OVERWRITE,
+            definition,
+            false,
+            true,
+            graph.stages(),
+            Json.MAPPER.valueToTree(graph.plan()),
+            Map.of(),
+            Map.of()));
+  }
+
+  /** Returns a plan of {@code stages}. */
+  public static QueryPlan createPlan(
+      List<PinnedInput> inputs, List<StagePlan> stages, SizingSettings sizing) {
+    return new QueryPlan(
+        stages.get(stages.size() - 1).sql(),
+        SESSION,
+        null,
+        inputs,
+        stages,
+        1 << 20,
+        List.of(),
+        sizing,
+        InputReport.EMPTY);
+  }
+
+  void replaceSink(int stageIndex, StageSink sink) {
+    stages.set(stageIndex, stages.get(stageIndex).withSink(sink));
   }
 
   /**

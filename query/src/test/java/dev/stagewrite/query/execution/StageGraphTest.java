@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.adaptive.StageResolver;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.QueryPlan;
@@ -144,6 +146,24 @@ class StageGraphTest {
         "SELECT count(*) AS row_count, sum(n)::BIGINT AS total FROM w",
         List.of(),
         new ExchangeSource("w", counts, ReadMode.WHOLE));
+
+    fixture.finishAndCompare(fixture.openJob(FIVE_BATCHES, true));
+  }
+
+  @Test
+  void carriesColumnsOfTheTypeNull() {
+    List<ExchangeColumn> columns =
+        List.of(
+            ExchangeColumn.of(new Column("n", "\"NULL\"")),
+            ExchangeColumn.of(new Column("s", "STRUCT(a \"NULL\", b \"NULL\"[])")));
+    int rows =
+        fixture.addStage(
+            "SELECT NULL AS n, {'a': NULL, 'b': [NULL]} AS s FROM range(3)", List.of());
+    fixture.replaceSink(rows, new ExchangeSink(columns, List.of("n")));
+    fixture.addStage(
+        "SELECT s::VARCHAR AS t, n::DATE AS d, count(*) AS c FROM x GROUP BY n, s",
+        List.of(),
+        new ExchangeSource("x", rows, ReadMode.PARTITIONED));
 
     fixture.finishAndCompare(fixture.openJob(FIVE_BATCHES, true));
   }

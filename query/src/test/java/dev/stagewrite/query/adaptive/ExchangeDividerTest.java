@@ -1,0 +1,108 @@
+package dev.stagewrite.query.adaptive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.query.exchange.ExchangeSizes;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ExchangeRange;
+import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.JoinOption;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.StageSource;
+import dev.stagewrite.query.plan.TableSink;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ExchangeDividerTest {
+  private static final List<StageSource> SOURCES =
+      List.of(
+          new ExchangeSource("probe", 0, ReadMode.PARTITIONED),
+          new ExchangeSource("build", 1, ReadMode.PARTITIONED),
+          new ExchangeSource("other", 2, ReadMode.SPLIT));
+
+  @Test
+  void everyProbeRowIsInOneBatchThatHasAllBuildRowsOfItsKey() {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES,
+            new TableSink(),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.of(List.of(), List.of(new JoinOption("probe", "build", true, false)), null));
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<ExchangeSizes> sizes = Stream.generate(() -> drawSizes(random)).limit(3).toList();
+      List<BatchDescription> batches =
+          ExchangeDivider.divideSources(
+              new ExchangeSizer(new SizingSettings(1 + random.nextInt(30), null, 0)),
+              stage,
+              0,
+              source -> sizes.get(source.producerStage()));
+      for (int row = 0; row < 30; row++) {
+        double hash = random.nextDouble();
+        List<BatchDescription> readers =
+            findReaders(
+                batches, "probe", random.nextInt(sizes.get(0).producerBytes().length), hash);
+        assertThat(readers).as("seed %d", seed).hasSize(1);
+        assertThat(
+                findReaders(
+                    readers, "build", random.nextInt(sizes.get(1).producerBytes().length), hash))
+            .as("seed %d", seed)
+            .hasSize(1);
+        assertThat(
+                findReaders(
+                    batches, "other", random.nextInt(sizes.get(2).producerBytes().length), hash))
+            .as("seed %d", seed)
+            .hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void batchesGrowSoThatReadsStayLarge() {
+    ExchangeSizer sizer = new ExchangeSizer(new SizingSettings(4800, null, 0));
+
+    assertThat(sizer.choosePartitionCount(20_000_000_000_000L, 9600)).isEqualTo(9600);
+    assertThat(sizer.chooseBatchCount(40_000_000_000L, 0, 2500)).isEqualTo(250);
+    assertThat(sizer.chooseBatchCount(100_000, 0, 8)).isEqualTo(1);
+  }
+
+  private static List<BatchDescription> findReaders(
+      List<BatchDescription> batches, String viewName, int producer, double hash) {
+    return batches.stream()
+        .filter(
+            batch -> {
+              ExchangeRange range = batch.ranges().get(viewName);
+              return range != null
+                  && range.firstProducer() <= producer
+                  && producer < range.endProducer()
+                  && range.firstPart() <= hash * range.partCount()
+                  && hash * range.partCount() < range.endPart();
+            })
+        .toList();
+  }
+
+  private static ExchangeSizes drawSizes(Random random) {
+    int producerCount = 1 + random.nextInt(20);
+    return new ExchangeSizes(
+        drawSkewedBytes(random, producerCount),
+        drawSkewedBytes(random, 1 + random.nextInt(70)),
+        0,
+        0,
+        range -> drawSkewedBytes(random, producerCount));
+  }
+
+  private static long[] drawSkewedBytes(Random random, int count) {
+    return random.longs(count, 0, 1L << 30).map(bytes -> bytes >> random.nextInt(40)).toArray();
+  }
+}
