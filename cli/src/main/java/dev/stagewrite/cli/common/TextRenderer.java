@@ -28,6 +28,15 @@ final class TextRenderer {
           text.append(indent).append(escapeControls(name)).append(':');
           if (value.isObject()) {
             appendProperties(text.append('\n'), value, indent + INDENT);
+          } else if (name.equals("stages") && value.path(0).has("sink")) {
+            text.append('\n');
+            StageGraphRenderer.renderStages(value)
+                .forEach(
+                    line ->
+                        text.append(indent)
+                            .append(INDENT)
+                            .append(escapeControls(line))
+                            .append('\n'));
           } else if (value.isArray() && value.path(0).isObject()) {
             appendTable(text.append('\n'), value, indent + INDENT);
           } else {

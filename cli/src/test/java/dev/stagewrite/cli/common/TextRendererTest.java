@@ -9,6 +9,25 @@ import org.junit.jupiter.api.Test;
 
 class TextRendererTest {
   @Test
+  void drawsEachStageOnceBelowItsConsumer() throws IOException {
+    JsonNode document =
+        Json.MAPPER.readTree(
+            """
+        {"stages": [
+          {"description": "scan e", "sink": "exchange", "batchCount": 3, "estimatedInputBytes": 900},
+          {"description": "inner join", "sink": "table",
+           "sources": [{"stage": 0, "mode": "SPLIT"}, {"stage": 0, "mode": "WHOLE"}]}]}""");
+    assertThat(TextRenderer.renderDocument(document))
+        .isEqualTo(
+            """
+        stages:
+          table <- stage 1: inner join (batches not decided; about 0 B in, 0 B out)
+            split <- stage 0: scan e (batches 0-2; about 900 B in, 0 B out)
+            whole <- stage 0 (above)
+        """);
+  }
+
+  @Test
   void rendersListOfObjectsAsAlignedTable() throws IOException {
     JsonNode document =
         Json.MAPPER.readTree(

@@ -2,7 +2,6 @@ package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
@@ -48,18 +47,7 @@ public final class EngineGuards {
     if (!isChanged) {
       return sql;
     }
-    // DuckDB prints (q LIMIT 2) OFFSET 1 without its parentheses, which changes the result.
-    if (nodes.stream()
-        .anyMatch(
-            node ->
-                node.path("modifiers")
-                        .valueStream()
-                        .filter(modifier -> SyntaxTrees.hasType(modifier, "LIMIT_MODIFIER"))
-                        .count()
-                    > 1)) {
-      throw StagewriteException.ofInvalidInput(
-          "A query in parentheses has a second LIMIT or OFFSET; put SELECT * FROM before it");
-    }
+
     return trees.formatQuery(query) + "\n";
   }
 

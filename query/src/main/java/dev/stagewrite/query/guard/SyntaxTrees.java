@@ -1,15 +1,11 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.relation.TreePrinter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,17 +15,6 @@ import java.util.Map;
 
 /** Parses, builds and prints the JSON form of DuckDB's unbound syntax trees. */
 final class SyntaxTrees {
-  /** Allows for about 1,000 nested expressions, DuckDB's own limit. */
-  private static final int MAXIMUM_NESTING_DEPTH = 3000;
-
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxNestingDepth(MAXIMUM_NESTING_DEPTH).build())
-              .streamWriteConstraints(
-                  StreamWriteConstraints.builder().maxNestingDepth(MAXIMUM_NESTING_DEPTH).build())
-              .build());
 
   private final Engine engine;
   private final Map<String, ObjectNode> templates = new HashMap<>();
@@ -40,12 +25,7 @@ final class SyntaxTrees {
 
   /** Returns the query node of one SELECT statement. */
   ObjectNode parseQuery(String sql) {
-    JsonNode tree;
-    try {
-      tree = MAPPER.readTree(callFunction("json_serialize_sql(%s, skip_default := true)", sql));
-    } catch (JsonProcessingException e) {
-      throw createComplexityException(e);
-    }
+    JsonNode tree = PlanJson.parseSql(engine, sql);
     if (tree.path("statements").size() != 1) {
       throw StagewriteException.ofInvalidInput(
           "Invalid SQL: %s",
@@ -55,13 +35,19 @@ final class SyntaxTrees {
   }
 
   String formatQuery(JsonNode query) {
-    ObjectNode tree = MAPPER.createObjectNode().put("error", false);
-    tree.putArray("statements").addObject().set("node", query);
-    try {
-      return callFunction("json_deserialize_sql(%s)", MAPPER.writeValueAsString(tree));
-    } catch (JsonProcessingException e) {
-      throw createComplexityException(e);
+    // DuckDB prints (q LIMIT 2) OFFSET 1 without its parentheses, which changes the result.
+    if (listNodes(query).stream()
+        .anyMatch(
+            node ->
+                node.path("modifiers")
+                        .valueStream()
+                        .filter(modifier -> hasType(modifier, "LIMIT_MODIFIER"))
+                        .count()
+                    > 1)) {
+      throw StagewriteException.ofInvalidInput(
+          "A query in parentheses has a second LIMIT or OFFSET; put SELECT * FROM before it");
     }
+    return TreePrinter.formatQueries(engine, List.of(query)).get(0);
   }
 
   /** Returns the text of an expression, which is also the name of its column. */
@@ -83,19 +69,6 @@ final class SyntaxTrees {
   /** As {@link #createQuery}, for an expression. */
   ObjectNode createExpression(String template, JsonNode... arguments) {
     return (ObjectNode) createQuery("SELECT " + template, arguments).at("/select_list/0");
-  }
-
-  private String callFunction(String callFormat, String argument) {
-    return engine
-        .query(
-            "SELECT " + callFormat.formatted(Sql.quoteLiteral(argument)) + "::VARCHAR",
-            row -> row.getString(1))
-        .get(0);
-  }
-
-  private static StagewriteException createComplexityException(JsonProcessingException cause) {
-    return StagewriteException.ofInvalidInput(
-        "The SQL is too complex to analyze: %s", cause.getOriginalMessage());
   }
 
   /** Gives {@code target} the content of {@code replacement}, but keeps its alias. */

@@ -20,6 +20,7 @@ import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSummary;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -160,6 +161,28 @@ class QueryJobTest {
         .containsExactly(ReadMode.WHOLE);
     assertThatThrownBy(() -> fixture.openJob(fixture.createRequest("FROM e").withSplitInput("r")))
         .hasMessageContaining("Cannot split input 'r'");
+  }
+
+  @Test
+  void longInListsBecomeJoins() {
+    String numbers =
+        IntStream.range(-5, 2000)
+            .mapToObj(number -> String.valueOf(3 * number))
+            .collect(Collectors.joining(", "));
+    String texts = "'it''s', '\"$1\\', " + numbers.replaceAll("-?[0-9]+", "'$0'");
+    for (String condition :
+        List.of("v IN (" + numbers + ")", "nullif(v, 1)::VARCHAR NOT IN (" + texts + ")")) {
+      QueryPlan plan = fixture.runAndCompare(fixture.createRequest("FROM e WHERE " + condition), 1);
+      assertThat(plan.stages())
+          .singleElement()
+          .extracting(StagePlan::description)
+          .asString()
+          .endsWith("join");
+    }
+    fixture.runAndCompare(
+        fixture.createRequest(
+            "FROM e WHERE list_filter([v], lambda x: x IN (" + numbers + ")) = []"),
+        1);
   }
 
   @Test
