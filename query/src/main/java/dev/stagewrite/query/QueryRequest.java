@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param broadcastLimitBytes the largest decoded size of a broadcast; null chooses the default
  * @param isAdaptive false fixes all batches when the job is opened, with at most one barrier where
  *     the query allows that; null means true
+ * @param where the condition of an overwrite, delete or compaction that replaces only some rows
+ * @param keys the key columns of an upsert
  */
 public record QueryRequest(
     String jobId,
@@ -49,7 +51,9 @@ public record QueryRequest(
     Map<String, String> properties,
     @Nullable String sortBy,
     @Nullable Long broadcastLimitBytes,
-    @Nullable Boolean isAdaptive) {
+    @Nullable Boolean isAdaptive,
+    @Nullable String where,
+    List<String> keys) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -66,6 +70,8 @@ public record QueryRequest(
     }
     // A client of release 0.1.0 sends no properties.
     properties = properties == null ? Map.of() : Map.copyOf(properties);
+    keys = keys == null ? List.of() : List.copyOf(keys);
+    mode = mode == WriteMode.OVERWRITE && where != null ? WriteMode.OVERWRITE_WHERE : mode;
     TableProperties.checkChanges(properties);
     if (batchSizeBytes != null && batchSizeBytes < 0) {
       throw StagewriteException.ofInvalidInput(
@@ -95,7 +101,50 @@ public record QueryRequest(
         Map.of(),
         null,
         null,
-        null);
+        null,
+        null,
+        List.of());
+  }
+
+  /** Returns a request that removes the rows which satisfy {@code condition}. */
+  public static QueryRequest ofDelete(String jobId, Location table, String condition) {
+    return of(jobId, table, "", Map.of()).withMode(WriteMode.DELETE).withWhere(condition);
+  }
+
+  /** Returns a request that rewrites a table's rows into files of the target size. */
+  public static QueryRequest ofCompaction(String jobId, Location table) {
+    return of(jobId, table, "", Map.of()).withMode(WriteMode.COMPACT);
+  }
+
+  /** Returns a copy with another {@code sql}. */
+  public QueryRequest withSql(String value) {
+    return copyWith(options -> options.sql = value);
+  }
+
+  /** Returns a copy with another {@code where}. */
+  public QueryRequest withWhere(@Nullable String value) {
+    return copyWith(options -> options.where = value);
+  }
+
+  /** Returns a copy that replaces the rows with equal {@code keyColumns}, and adds the others. */
+  public QueryRequest withUpsertKeys(List<String> keyColumns) {
+    return withMode(WriteMode.UPSERT).copyWith(options -> options.keys = keyColumns);
+  }
+
+  /**
+   * Refuses {@code where} or {@code keys} unless the mode takes it, and requires it if the mode
+   * does.
+   */
+  public void checkMode() {
+    if (keys.isEmpty() == (mode == WriteMode.UPSERT)) {
+      throw StagewriteException.ofInvalidInput("--mode upsert and --key require each other");
+    }
+    if (mode != WriteMode.COMPACT
+        && (where == null) == (mode == WriteMode.OVERWRITE_WHERE || mode == WriteMode.DELETE)) {
+      throw StagewriteException.ofInvalidInput(
+          "Mode %s %s --where",
+          mode.getOptionValue(), where == null ? "requires" : "does not take");
+    }
   }
 
   /** Returns a copy with another {@code mode}. */
@@ -176,6 +225,9 @@ public record QueryRequest(
 
   /** A modifiable copy of this request's optional fields. */
   private final class MutableOptions {
+    private String sql = sql();
+    private @Nullable String where = where();
+    private List<String> keys = keys();
     private WriteMode mode = mode();
     private List<String> partitionBy = partitionBy();
     private @Nullable Long batchSizeBytes = batchSizeBytes();
@@ -204,7 +256,9 @@ public record QueryRequest(
           properties,
           sortBy,
           broadcastLimitBytes,
-          isAdaptive);
+          isAdaptive,
+          where,
+          keys);
     }
   }
 
@@ -232,6 +286,12 @@ public record QueryRequest(
                 "checks",
                 encodeOption(checks)));
     properties.forEach((key, value) -> options.put("property " + key, value));
+    if (where != null) {
+      options.put("where", where);
+    }
+    if (!keys.isEmpty()) {
+      options.put("key", encodeOption(keys));
+    }
     if (sortBy != null) {
       options.put("sort-by", sortBy);
     }

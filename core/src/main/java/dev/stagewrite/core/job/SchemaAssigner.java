@@ -78,6 +78,9 @@ public final class SchemaAssigner {
   }
 
   private static Schema evolveSchema(TableMetadata metadata, Schema columns, WriteMode mode) {
+    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+      return metadata.schema();
+    }
     SchemaAssigner assigner =
         new SchemaAssigner(mode == WriteMode.OVERWRITE, metadata.lastColumnId());
     Types.StructType struct =

@@ -34,12 +34,15 @@ public enum WriteMode {
   /** Parses the name that users write. */
   public static WriteMode parse(String text) {
     return Stream.of(values())
-        .filter(mode -> !mode.isRewrite() && mode.getOptionValue().equalsIgnoreCase(text))
+        .filter(
+            mode ->
+                (!mode.isRewrite() || mode == UPSERT)
+                    && mode.getOptionValue().equalsIgnoreCase(text))
         .findAny()
         .orElseThrow(
             () ->
                 StagewriteException.ofInvalidInput(
-                    "Mode '%s' is invalid: expected overwrite, append or overwrite-partitions",
+                    "Mode '%s' is invalid: expected overwrite, append, overwrite-partitions or upsert",
                     text));
   }
 }

@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageRecord;
+import dev.stagewrite.query.correction.CorrectionResolver;
 import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.plan.BatchDescription;
@@ -29,11 +30,13 @@ public final class StageResolver {
   private final JobStages stages;
   private final ExchangeIndex index;
   private final ExchangeSizer sizer;
+  private final CorrectionResolver corrections;
 
   /** Creates the resolver of a job that has a query. */
   public StageResolver(Job job) {
     this.job = job;
     this.stages = new JobStages(job);
+    this.corrections = new CorrectionResolver(stages);
     this.index = new ExchangeIndex(stages);
     this.sizer = new ExchangeSizer(stages.getPlan().sizing());
   }
@@ -71,7 +74,14 @@ public final class StageResolver {
    */
   public int resolveStage(int stageIndex) {
     return job.findBatchCount(stageIndex)
-        .orElseGet(() -> job.createStageRecord(stageIndex, decideStage(stageIndex)).batchCount());
+        .orElseGet(
+            () ->
+                job.createStageRecord(
+                        stageIndex,
+                        corrections
+                            .decideStage(stageIndex)
+                            .orElseGet(() -> decideStage(stageIndex)))
+                    .batchCount());
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.stagewrite.query.exchange.ExchangeLostException;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.RemovalSink;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
 import java.nio.file.Path;
@@ -206,6 +207,9 @@ public final class BatchRunner implements AutoCloseable {
 
   private BatchSink createSink(BatchTask task, Runnable checkCancellation) {
     StagePlan stage = task.getStage();
+    if (stage.sink() instanceof RemovalSink removal) {
+      return new RemovalOutput(job.startAttempt(task.batchIndex()), task, removal);
+    }
     return stage.sink() instanceof TableSink
         ? new TableOutput(
             job,

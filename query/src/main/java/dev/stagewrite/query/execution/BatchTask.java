@@ -32,7 +32,9 @@ record BatchTask(
         && sink.arrangement() != TableSink.Arrangement.QUERY_KEYS) {
       return false;
     }
-    return getStage().listExchanges(ReadMode.PARTITIONED).stream()
-        .anyMatch(source -> description.ranges().containsKey(source.viewName()));
+    // Every pass would repeat the rows of a scan.
+    return description.splits().isEmpty()
+        && getStage().listExchanges(ReadMode.PARTITIONED).stream()
+            .anyMatch(source -> description.ranges().containsKey(source.viewName()));
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = TableSink.class, name = "table"),
-  @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange")
+  @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange"),
+  @JsonSubTypes.Type(value = RemovalSink.class, name = "removal")
 })
-public sealed interface StageSink permits TableSink, ExchangeSink {}
+public sealed interface StageSink permits TableSink, ExchangeSink, RemovalSink {}

@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -15,6 +16,8 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.correction.BaseVersion;
+import dev.stagewrite.query.correction.CorrectionPlanner;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineVersion;
@@ -34,6 +37,7 @@ import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,23 +107,48 @@ public final class QueryPlanner {
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
     checkInputNames(request);
+    request.checkMode();
     Session session = new Session(request.timeZone(), environment.clock().millis());
+    Set<String> viewNames = new HashSet<>(request.inputs().keySet());
+    if (request.mode().isRewrite()) {
+      viewNames.add(BaseVersion.INPUT_NAME);
+    }
     return engineCache.useEngine(
-        session, request.inputs().keySet(), engine -> defineJob(request, head, session, engine));
+        session,
+        viewNames,
+        engine ->
+            request.mode().isRewrite()
+                ? CorrectionPlanner.defineJob(
+                    Table.at(environment, request.table()),
+                    engine,
+                    request,
+                    head,
+                    (query, queryHead, otherSources) ->
+                        defineJob(query, queryHead, session, engine, otherSources))
+                : defineJob(request, head, session, engine, Map.of()));
   }
 
   private JobDefinition defineJob(
-      QueryRequest request, Optional<TableHead> head, Session session, Engine engine) {
+      QueryRequest request,
+      Optional<TableHead> head,
+      Session session,
+      Engine engine,
+      Map<String, InputSource> otherSources) {
     SelectStatement original = SelectStatement.parse(engine, request.sql());
     SelectStatement statement = original.withSql(EngineGuards.rewriteSql(engine, original.sql()));
     InputResolver resolver = new InputResolver(environment, engine);
     Map<String, InputSource> sources = resolver.openInputs(request.inputs());
+    sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     BoundQuery query = new BoundQuery(engine, statement, schemas);
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
-    Schema resultSchema = OutputTypes.toSchema(engine, statement.sql());
+    Schema resultSchema =
+        OutputTypes.toSchema(
+            engine,
+            statement.sql(),
+            TableProperties.supportsNanoseconds(head, request.properties()));
     checkCsvHeaders(query, sources, resultSchema, head);
     TableDefinition table =
         SchemaAssigner.assignDefinition(resultSchema, request.partitionBy(), request.mode(), head);

@@ -1,0 +1,363 @@
+package dev.stagewrite.query.correction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.Rewrite;
+import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineVersion;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.TableFilters;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.RemovalSink;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
+import dev.stagewrite.query.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortField;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.jspecify.annotations.Nullable;
+
+/** Defines an upsert, a delete, an overwrite with a condition, or a compaction (rule 18). */
+public final class CorrectionPlanner {
+  private static final String BASE = BaseVersion.INPUT_NAME;
+
+  /** Defines the job that only adds the rows of a request's SQL. */
+  @FunctionalInterface
+  public interface SqlPlanner {
+    /** The SQL may read {@code otherSources} beside the request's inputs. */
+    JobDefinition defineJob(
+        QueryRequest request, Optional<TableHead> head, Map<String, InputSource> otherSources);
+  }
+
+  private final Table table;
+  private final Engine engine;
+  private final QueryRequest request;
+  private final SqlPlanner sqlPlanner;
+  private final List<StagePlan> plans = new ArrayList<>();
+  private final List<StageDefinition> definitions = new ArrayList<>();
+  private final Map<String, PinnedInput> inputs = new TreeMap<>();
+  private final Map<String, Payload> attachments = new TreeMap<>();
+
+  private CorrectionPlanner(
+      Table table, Engine engine, QueryRequest request, SqlPlanner sqlPlanner) {
+    this.table = table;
+    this.engine = engine;
+    this.request = request;
+    this.sqlPlanner = sqlPlanner;
+  }
+
+  /** Defines the job of a request whose mode {@link WriteMode#isRewrite}. */
+  public static JobDefinition defineJob(
+      Table table,
+      Engine engine,
+      QueryRequest request,
+      Optional<TableHead> head,
+      SqlPlanner sqlPlanner) {
+    if (Objects.equals(request.isAdaptive(), false)) {
+      throw StagewriteException.ofInvalidInput(
+          "A job that replaces single rows decides its batches while it runs, so it needs --adaptive");
+    }
+    return new CorrectionPlanner(table, engine, request, sqlPlanner).defineJob(head);
+  }
+
+  private JobDefinition defineJob(Optional<TableHead> head) {
+    RowCondition condition =
+        request.where() == null ? null : RowCondition.parse(engine, request.where());
+    if (head.isEmpty() && request.sql().isEmpty()) {
+      throw table.describeAbsence();
+    }
+    BaseVersion base = head.map(found -> new BaseVersion(table, found)).orElse(null);
+    ScanSource scan =
+        base == null || condition == null
+            ? null
+            : planConditionScan(condition, base.getSource().getColumns());
+    List<InputFilter> filters = scan == null ? List.of() : scan.filters();
+    Expression filter =
+        head.map(found -> TableFilters.toExpression(filters, found.metadata()))
+            .orElse(Expressions.alwaysTrue());
+    if (request.mode() == WriteMode.COMPACT) {
+      return defineCompaction(
+          head.orElseThrow(),
+          requireNonNull(base),
+          filters,
+          Rewrite.ofFilter(filter, head.orElseThrow().metadata().schema()));
+    }
+    JobDefinition query =
+        request.mode() == WriteMode.DELETE
+            ? planCopy(
+                head,
+                PinnedInput.ofParquet(
+                    BASE, requireNonNull(base).getSource().getColumns(), List.of()))
+            : addQuery(sqlPlanner.defineJob(request, head, Map.of()));
+    Schema schema = query.definition().parseSpec().schema();
+    PinnedInput result = PinnedInput.ofIceberg(CorrectionStages.RESULT_NAME, schema, List.of());
+    List<Column> keys =
+        findKeys(result.columns(), base == null ? result.columns() : base.getSource().getColumns());
+    Rewrite rewrite =
+        condition != null
+            ? Rewrite.ofFilter(filter, schema)
+            : Rewrite.ofKeys(
+                keys.stream().map(key -> schema.asStruct().field(key.name()).fieldId()).toList());
+    if (condition == null) {
+      inputs.put(result.name(), result);
+    } else if (!plans.isEmpty()) {
+      checkResultRows(condition, result.columns());
+    }
+    BaseVersion.Selection selection =
+        base == null
+            ? new BaseVersion.Selection(PinnedInput.ofIceberg(BASE, schema, List.of()), List.of())
+            : base.selectFiles(engine, filters, rewrite, rewrite.keyFieldIds());
+    if (condition == null || scan != null) {
+      Correction correction = createCorrection(head, schema, selection, condition, keys);
+      new CorrectionStages(correction).defineStages(plans, definitions, scan);
+      attachments.putAll(correction.toAttachment());
+    }
+    return finishDefinition(query, rewrite);
+  }
+
+  private JobDefinition defineCompaction(
+      TableHead head, BaseVersion base, List<InputFilter> filters, Rewrite rewrite) {
+    Schema schema = head.metadata().schema();
+    List<Integer> sortFieldIds =
+        listSortFields(head).stream().limit(1).map(SortField::sourceId).toList();
+    BaseVersion.Selection selection = base.selectFiles(engine, filters, rewrite, sortFieldIds);
+    // A sorted group that fills several files is divided among batches by the query planner.
+    Map<Boolean, List<List<BaseFile>>> groups =
+        new CompactionSelector(
+                request.targetFileSizeBytes(),
+                sortFieldIds.isEmpty() ? null : schema.findType(sortFieldIds.get(0)))
+            .selectGroups(selection.files()).stream()
+                .collect(
+                    Collectors.partitioningBy(
+                        group ->
+                            !sortFieldIds.isEmpty()
+                                && BaseFile.sumSizeBytes(group)
+                                    > 2 * request.targetFileSizeBytes()));
+    List<BaseFile> dividedFiles =
+        requireNonNull(groups.get(true)).stream().flatMap(List::stream).toList();
+    JobDefinition query =
+        planCopy(
+            Optional.of(head),
+            selection
+                .input()
+                .withColumns(base.getSource().getColumns())
+                .withFiles(BaseFile.toInputFiles(dividedFiles)));
+    CorrectionStages stages =
+        new CorrectionStages(
+            createCorrection(Optional.of(head), schema, selection, null, List.of()));
+    plans.add(stages.createRewriteStage("", List.of(), List.of()));
+    definitions.add(
+        StageDefinition.ofFixed(
+            CompactionSelector.divideGroups(
+                requireNonNull(groups.get(false)), QueryPlan.parsePlan(query.producer()).sizing()),
+            List.of(),
+            true));
+    plans.add(stages.createRemovalStage());
+    definitions.add(
+        StageDefinition.ofFixed(
+            CompactionSelector.divideRemovals(
+                groups.values().stream().flatMap(List::stream).flatMap(List::stream).toList()),
+            List.of(),
+            false));
+    return finishDefinition(query, rewrite);
+  }
+
+  /**
+   * Plans a copy of the base files in {@code input}, and adds its stages unless there is no file.
+   */
+  private JobDefinition planCopy(Optional<TableHead> head, PinnedInput input) {
+    JobDefinition query =
+        sqlPlanner.defineJob(
+            request.withSql("SELECT * FROM " + BASE),
+            head,
+            Map.of(BASE, new FileListSource(input)));
+    return input.files().isEmpty() ? query : addQuery(query);
+  }
+
+  private JobDefinition addQuery(JobDefinition query) {
+    QueryPlan plan = QueryPlan.parsePlan(query.producer());
+    plans.addAll(plan.stages());
+    definitions.addAll(query.stages());
+    plan.inputs().forEach(input -> inputs.put(input.name(), input));
+    return query;
+  }
+
+  /** Lets the query planner bind the condition and derive filters from it. */
+  private ScanSource planConditionScan(RowCondition condition, List<Column> columns) {
+    QueryRequest search =
+        QueryRequest.of(
+                request.jobId(),
+                request.table(),
+                "SELECT 1 AS is_match FROM " + BASE + " t WHERE " + condition.sql(),
+                Map.of())
+            .withTimeZone(request.timeZone());
+    List<ScanSource> scans =
+        QueryPlan.parsePlan(
+                sqlPlanner
+                    .defineJob(
+                        search,
+                        Optional.empty(),
+                        Map.of(
+                            BASE,
+                            new FileListSource(PinnedInput.ofParquet(BASE, columns, List.of()))))
+                    .producer())
+            .stages()
+            .stream()
+            .flatMap(stage -> stage.listScans().stream())
+            .toList();
+    return new ScanSource(
+        BASE,
+        BASE,
+        ReadMode.SPLIT,
+        Stream.concat(
+                condition.findColumnsRead(engine, columns).stream(),
+                Stream.of(RemovalSink.FILE_ID_COLUMN))
+            .collect(Collectors.toSet()),
+        scans.size() == 1 ? scans.get(0).filters() : List.of(),
+        List.of(),
+        Set.of());
+  }
+
+  private void checkResultRows(RowCondition condition, List<Column> tableColumns) {
+    List<Column> resultColumns =
+        engine.describeQuery(SelectStatement.parse(engine, request.sql()).sql());
+    plans.replaceAll(
+        stage ->
+            stage.sink() instanceof TableSink
+                ? new StagePlan(
+                    condition.formatCheckedQuery(stage.sql(), resultColumns, tableColumns),
+                    stage.description(),
+                    stage.sources(),
+                    stage.sink(),
+                    stage.estimatedInputBytes(),
+                    stage.estimatedOutputBytes(),
+                    stage.reproducibility(),
+                    stage.isOrderSensitive(),
+                    stage.hints())
+                : stage);
+  }
+
+  private List<Column> findKeys(List<Column> columns, List<Column> baseColumns) {
+    List<Column> keys = new ArrayList<>();
+    for (String name : request.keys()) {
+      Column key =
+          columns.stream()
+              .filter(
+                  column ->
+                      column.name().equalsIgnoreCase(name)
+                          && baseColumns.stream()
+                              .anyMatch(baseColumn -> baseColumn.name().equals(column.name())))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "Key column '%s' is not in table %s; expected one of %s",
+                          name, request.table(), baseColumns.stream().map(Column::name).toList()));
+      if (keys.contains(key) || !SqlType.parse(key.type()).getChildren().isEmpty()) {
+        throw StagewriteException.ofInvalidInput(
+            "Key column '%s' of type %s is repeated, or is a struct, list or map",
+            name, key.type());
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  private Correction createCorrection(
+      Optional<TableHead> head,
+      Schema schema,
+      BaseVersion.Selection selection,
+      @Nullable RowCondition condition,
+      List<Column> keys) {
+    inputs.put(BASE, selection.input());
+    Set<String> baseNames = selection.input().listColumnNames();
+    String selectList =
+        PinnedInput.ofIceberg(BASE, schema, List.of()).columns().stream()
+            .map(
+                column ->
+                    "CAST(%s AS %s) AS %s"
+                        .formatted(
+                            baseNames.contains(column.name())
+                                ? Sql.quoteIdentifier(column.name())
+                                : "NULL",
+                            column.type(),
+                            Sql.quoteIdentifier(column.name())))
+            .collect(Collectors.joining(", "));
+    StringJoiner orderByClause =
+        new StringJoiner(", ", "ORDER BY " + BaseFile.PARTITION_COLUMN + ", ", "")
+            .setEmptyValue("");
+    for (SortField field : head.map(CorrectionPlanner::listSortFields).orElse(List.of())) {
+      orderByClause.add(
+          Sql.quoteIdentifier(schema.findColumnName(field.sourceId()))
+              + " "
+              + field.direction()
+              + " "
+              + field.nullOrder());
+    }
+    return new Correction(
+        plans.size(),
+        condition,
+        keys,
+        List.copyOf(new TreeSet<>(baseNames)),
+        selectList,
+        orderByClause.toString(),
+        selection.files());
+  }
+
+  /** Returns the leading fields of the table's sort order that are top-level columns. */
+  private static List<SortField> listSortFields(TableHead head) {
+    return head.metadata().sortOrder().fields().stream()
+        .takeWhile(
+            field ->
+                field.transform().isIdentity()
+                    && head.metadata().schema().asStruct().field(field.sourceId()) != null)
+        .toList();
+  }
+
+  private JobDefinition finishDefinition(JobDefinition query, Rewrite rewrite) {
+    attachments.putAll(query.attachments());
+    ObjectNode plan =
+        Json.MAPPER.valueToTree(QueryPlan.parsePlan(query.producer()).withStages(plans));
+    plan.put("engineVersion", EngineVersion.CURRENT)
+        .set("inputs", Json.MAPPER.valueToTree(inputs.values()));
+    return new JobDefinition(
+        request.mode(),
+        query.definition(),
+        query.readsTable(),
+        true,
+        definitions,
+        plan,
+        attachments,
+        query.properties(),
+        rewrite);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.stagewrite.query.correction;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import java.util.List;
+
+/** An input of files that are already selected. */
+record FileListSource(PinnedInput input) implements InputSource {
+  @Override
+  public List<Column> getColumns() {
+    return input.columns();
+  }
+
+  @Override
+  public long sumSizeBytes() {
+    return input.sumSizeBytes();
+  }
+
+  @Override
+  public List<String> getPartitionColumns() {
+    return List.of();
+  }
+
+  /** Returns false, because rule 18 covers these files in place of rule 7. */
+  @Override
+  public boolean isTable(Location table) {
+    return false;
+  }
+
+  @Override
+  public PinnedInput pinInput(List<InputFilter> filters) {
+    return input.withFilters(filters);
+  }
+}

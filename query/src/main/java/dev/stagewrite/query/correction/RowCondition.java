@@ -1,0 +1,124 @@
+package dev.stagewrite.query.correction;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.FunctionRules;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.type.SqlType;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A user's condition on the rows of a table, in which the table is {@code t}.
+ *
+ * @param sql one expression in parentheses
+ */
+public record RowCondition(String sql) {
+  private static final String QUERY_PREFIX = "SELECT 1 WHERE ";
+
+  /** Parses {@code text}, which must be one expression whose value depends only on the row. */
+  static RowCondition parse(Engine engine, String text) {
+    String sql = "(" + text + "\n)";
+    JsonNode tree;
+    try {
+      // Text that parses both with and without parentheses has no unbalanced one.
+      SelectStatement.parse(engine, QUERY_PREFIX + text);
+      tree = PlanJson.requireSuccess(PlanJson.parseSql(engine, QUERY_PREFIX + sql));
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          e.getCode(),
+          "The condition '" + text + "' is not one SQL expression: " + e.getMessage(),
+          e);
+    }
+    for (JsonNode node : PlanJson.listObjects(tree)) {
+      String function = node.path("function_name").asText().toLowerCase(Locale.ROOT);
+      if (node.path("class").asText().equals("SUBQUERY")
+          || FunctionRules.VOLATILE_FUNCTIONS.contains(function)) {
+        throw StagewriteException.ofInvalidInput(
+            "The condition '%s' must depend only on a row's columns, but it contains %s",
+            text, function.isEmpty() ? "a subquery" : function + "()");
+      }
+      if (node.path("class").asText().equals("STAR")) {
+        throw StagewriteException.ofInvalidInput(
+            "The condition '%s' must name its columns, without * or COLUMNS", text);
+      }
+    }
+    String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql);
+    return new RowCondition(
+        guardedSql.equals(QUERY_PREFIX + sql)
+            ? sql
+            : "(" + guardedSql.substring(QUERY_PREFIX.length()) + ")");
+  }
+
+  /** Returns the names of those {@code columns} that the condition may read. */
+  Set<String> findColumnsRead(Engine engine, List<Column> columns) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> lastNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (JsonNode path : PlanJson.parseSql(engine, QUERY_PREFIX + sql).findValues("column_names")) {
+      path.forEach(name -> names.add(name.asText()));
+      lastNames.add(path.path(path.size() - 1).asText());
+    }
+    return columns.stream()
+        .map(Column::name)
+        .filter(name -> names.contains(name) || lastNames.contains("t"))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the rows of {@code rowsSql}, and an error for one that does not satisfy the condition
+   * once it has the types of {@code tableColumns}. It is a projection, because DuckDB could move a
+   * filter to rows that {@code rowsSql} discards.
+   */
+  String formatCheckedQuery(String rowsSql, List<Column> resultColumns, List<Column> tableColumns) {
+    StringJoiner aliases = new StringJoiner(", ");
+    StringJoiner storedValues = new StringJoiner(", ");
+    StringJoiner outputs = new StringJoiner(", ");
+    // DuckDB has no CASE of every nested type.
+    int checkedIndex =
+        IntStream.range(0, resultColumns.size())
+            .filter(index -> SqlType.parse(resultColumns.get(index).type()).getChildren().isEmpty())
+            .findFirst()
+            .orElse(0);
+    for (int index = 0; index < resultColumns.size(); index++) {
+      Column column = resultColumns.get(index);
+      Column stored =
+          tableColumns.stream()
+              .filter(candidate -> candidate.name().equalsIgnoreCase(column.name()))
+              .findFirst()
+              .orElseThrow();
+      String alias = "stagewrite_" + index;
+      String storedName = Sql.quoteIdentifier(stored.name());
+      aliases.add(alias);
+      storedValues.add("CAST(%s AS %s) AS %s".formatted(alias, stored.type(), storedName));
+      String value = SqlType.parse(column.type()).equals(SqlType.NULL) ? storedName : alias;
+      outputs.add(
+          (index == checkedIndex
+                  ? "CASE WHEN %s THEN %s ELSE error(%s || coalesce(%s::VARCHAR, 'NULL')) END"
+                      .formatted(
+                          sql,
+                          value,
+                          Sql.quoteLiteral(
+                              "A row of the result does not satisfy --where "
+                                  + sql.replace("\n", "")
+                                  + ": it has "
+                                  + stored.name()
+                                  + "="),
+                          value)
+                  : value)
+              + " AS "
+              + storedName);
+    }
+    return "SELECT %s FROM (SELECT *, %s FROM (%s\n) result(%s)) t"
+        .formatted(outputs, storedValues, rowsSql, aliases);
+  }
+}

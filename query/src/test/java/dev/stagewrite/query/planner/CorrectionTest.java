@@ -1,0 +1,248 @@
+package dev.stagewrite.query.planner;
+
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Applies each correction to a table, and the equivalent statement to the DuckDB table {@code
+ * mirror}.
+ */
+class CorrectionTest {
+  private static final String ROWS =
+      """
+      SELECT range AS id, DATE '2027-01-01' + (range // 100)::INTEGER AS day, 'c' || range % 7 AS "customer name",
+        CASE WHEN range % 9 > 0 THEN range * 0.25 END::DECIMAL(12, 2) AS amount, {'legs': [range, 1]} AS route
+      FROM range(600)""";
+
+  private QueryFixture fixture;
+  private QueryRequest template;
+  private Table table;
+  private int jobCount;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) throws SQLException {
+    fixture = new QueryFixture(directory);
+    fixture.addInput("e", ROWS, 12);
+    fixture.executeSql("CREATE TABLE mirror AS FROM e");
+    template = fixture.createRequest("FROM e");
+    table = Table.at(fixture.getEnvironment(), template.table());
+  }
+
+  @AfterEach
+  void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      id IN (3, 4, 599); 2
+      amount > 140 -- NULL amounts stay; 1
+      day = '2027-01-02' OR t.id = 0; 3
+      "customer name" = 'c3' AND route.legs[1] BETWEEN 100 AND 149; 1
+      id > 1000; 0
+      true; 12
+      """)
+  void deleteRewritesOnlyFilesWithMatchingRow(String condition, int expectedFileCount) {
+    runJob(template);
+    Set<String> files = listFiles();
+    String matchCount =
+        fixture.queryColumn("SELECT count(*) FROM mirror t WHERE " + condition).get(0);
+    assertThat(
+            runJob(QueryRequest.ofDelete("delete", template.table(), condition)).removedRowCount())
+        .isEqualTo(Long.parseLong(matchCount));
+    assertRowsAfter("DELETE FROM mirror t WHERE " + condition);
+    files.removeAll(listFiles());
+    assertThat(files).hasSize(expectedFileCount);
+  }
+
+  @Test
+  void overwriteWithConditionKeepsPartitioningAndOtherRows() {
+    runJob(template.withPartitionBy(List.of("bucket(3, id)")));
+    runJob(
+        createRequest(
+                "SELECT NULL AS route, amount + 1 AS AMOUNT, id, day, \"customer name\" FROM e WHERE id BETWEEN 110 AND 120")
+            .withWhere("day = '2027-01-02'"));
+    assertRowsAfter(
+        "DELETE FROM mirror WHERE day = '2027-01-02' AND id NOT BETWEEN 110 AND 120; UPDATE mirror SET amount = amount + 1, route = NULL WHERE day = '2027-01-02'");
+    runJob(createRequest("FROM e WHERE false").withWhere("day > '2027-01-04'"));
+    assertRowsAfter("DELETE FROM mirror WHERE day > '2027-01-04'");
+    assertThat(table.loadHead().metadata().spec().isPartitioned()).isTrue();
+    assertFailure(
+        () -> runJob(createRequest("FROM e WHERE id < 20").withWhere("amount < 100")),
+        ErrorCode.DATA_ERROR,
+        "does not satisfy",
+        "id=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void upsertReplacesEqualKeysAndAddsOthers(long broadcastLimitBytes) {
+    Function<String, QueryRequest> createUpsert =
+        sql ->
+            createRequest(sql)
+                .withUpsertKeys(List.of("ID", "customer name"))
+                .withBroadcastLimitBytes(broadcastLimitBytes);
+    runJob(createUpsert.apply("FROM e"));
+    runJob(createRequest("FROM e WHERE id = 7").withMode(WriteMode.APPEND));
+    Set<String> files = listFiles();
+    String changes =
+        "SELECT * REPLACE (CASE id WHEN 300 THEN 'new' ELSE \"customer name\" END AS \"customer name\"), 'late' AS note FROM e WHERE id IN (7, 8, 300, 599)";
+    assertThat(runJob(createUpsert.apply(changes)).removedRowCount()).isEqualTo(4);
+    assertRowsAfter(
+        "ALTER TABLE mirror ADD note VARCHAR; DELETE FROM mirror WHERE id IN (7, 8, 599); INSERT INTO mirror "
+            + changes);
+    files.removeAll(listFiles());
+    assertThat(files).hasSize(3);
+    runJob(
+        createUpsert
+            .apply("SELECT *, 'again' AS note FROM e WHERE id % 5 = 1")
+            .withBatchSizeBytes(null));
+    assertRowsAfter("UPDATE mirror SET note = 'again' WHERE id % 5 = 1");
+    assertThat(runJob(createUpsert.apply(changes + " AND false")).fileCount()).isZero();
+    assertFailure(
+        () ->
+            runJob(
+                createUpsert.apply(
+                    "SELECT * REPLACE (id % 595 AS id), '' AS note FROM e WHERE id IN (0, 595)")),
+        ErrorCode.DATA_ERROR,
+        "repeated key: id=0, customer name=c0");
+    assertFailure(
+        () ->
+            runJob(createUpsert.apply("SELECT * REPLACE (nullif(id, 1) AS id), '' AS note FROM e")),
+        ErrorCode.DATA_ERROR,
+        "NULL key: id=NULL");
+  }
+
+  @Test
+  void deleteIsRebasedOnlyOverRowsThatCannotMatch() {
+    runJob(template);
+    Job rebased =
+        fixture.openJob(
+            QueryRequest.ofDelete("rebased", template.table(), "day = '2027-01-01' AND id < 10"));
+    Job refused = fixture.openJob(QueryRequest.ofDelete("refused", template.table(), "id >= 590"));
+    runJob(createRequest("FROM e WHERE id = 599").withMode(WriteMode.APPEND));
+    fixture.runJob(rebased, 1);
+    assertFailure(() -> fixture.runJob(refused, 1), ErrorCode.CONFLICT, "--restart");
+    assertRowsAfter("DELETE FROM mirror WHERE id < 10; INSERT INTO mirror FROM e WHERE id = 599");
+  }
+
+  @Test
+  void compactionMergesSmallFilesOfSelectedPartitionsOnce() {
+    for (int remainder = 0; remainder < 2; remainder++) {
+      runJob(
+          createRequest("FROM e WHERE id % 2 = " + remainder)
+              .withMode(WriteMode.APPEND)
+              .withPartitionBy(List.of("day")));
+    }
+    assertThat(
+            runJob(
+                    QueryRequest.ofCompaction("recent", template.table())
+                        .withWhere("day >= '2027-01-05'"))
+                .rowCount())
+        .isEqualTo(200);
+    assertThat(runJob(QueryRequest.ofCompaction("all", template.table())).rowCount())
+        .isEqualTo(400);
+    assertThat(listFiles()).hasSize(6);
+    assertThat(runJob(QueryRequest.ofCompaction("none", template.table())).fileCount()).isZero();
+    fixture.assertSameRows(table, "FROM mirror");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      id = 1) OR (true; not one SQL expression
+      id = 1 UNION SELECT 2; not one SQL expression
+      random() < 0.5; random()
+      id IN (SELECT max(id) FROM t); a subquery
+      amont > 1; amont
+      """)
+  void refusesInvalidCondition(String condition, String expectedMessage) {
+    runJob(template.withBatchSizeBytes(null));
+    assertFailure(
+        () -> fixture.openJob(QueryRequest.ofDelete("delete", template.table(), condition)),
+        ErrorCode.INVALID_INPUT,
+        expectedMessage);
+  }
+
+  @Test
+  void refusesContradictoryOptions() {
+    assertFailure(
+        () -> fixture.openJob(QueryRequest.ofDelete("delete", template.table(), "true")),
+        ErrorCode.INVALID_INPUT,
+        "No table");
+    assertFailure(
+        () -> fixture.openJob(template.withMode(WriteMode.UPSERT)),
+        ErrorCode.INVALID_INPUT,
+        "--key");
+    assertFailure(
+        () -> fixture.openJob(template.withMode(WriteMode.APPEND).withWhere("true")),
+        ErrorCode.INVALID_INPUT,
+        "--where");
+    assertFailure(
+        () -> fixture.openJob(template.withUpsertKeys(List.of("missing"))),
+        ErrorCode.INVALID_INPUT,
+        "'missing'");
+    assertFailure(
+        () -> fixture.openJob(template.withUpsertKeys(List.of("route"))),
+        ErrorCode.INVALID_INPUT,
+        "'route'");
+  }
+
+  private QueryRequest createRequest(String sql) {
+    return QueryRequest.of("job-" + ++jobCount, template.table(), sql, template.inputs())
+        .withBatchSizeBytes(0L);
+  }
+
+  private CommitResult runJob(QueryRequest request) {
+    Job job = fixture.openJob(request);
+    fixture.runJob(job, jobCount);
+    return requireNonNull(job.getStateMachine().readState().state().result());
+  }
+
+  private void assertRowsAfter(String statements) {
+    fixture.executeSql(statements);
+    // A copy has the current schema in every file.
+    fixture.setInput("corrected", template.table());
+    Job copy = fixture.openJob(fixture.createRequest("FROM corrected").withBatchSizeBytes(null));
+    fixture.runJob(copy, 1);
+    fixture.assertSameRows(copy.getTable(), "FROM mirror");
+  }
+
+  private Set<String> listFiles() {
+    TableMetadata metadata = table.loadHead().metadata();
+    return new HashSet<>(
+        SnapshotFiles.mapDataFiles(
+            table.getEnvironment(), metadata, metadata.currentSnapshot(), DataFile::location));
+  }
+}
