@@ -125,3 +125,8 @@ upload (507, and no file left); and abandoned downloads (no file left open).
 | JIT compiler; checksums | 5%; 4% |
 
 Three idle nodes use 0.11 to 0.16 cores for heartbeats and status requests, which is 0.2 s/GB at this disk's speed.
+
+## Huge pages for chunks were removed
+
+In the table above they lowered a store's CPU from 2.79 to 2.69, while runs of one build differ by more than 0.8. That does
+not pay for JNA and hand-written `mmap` calls. The code is in e666e59. The removal was not measured again.

@@ -14,6 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,7 +75,11 @@ public final class BodyFiles {
       throw new IOException("body " + body.toName() + " is already stored");
     }
     try {
-      DurableFiles.movePath(partialFile, getPath(body));
+      if (body.hasSingleCopy()) {
+        Files.move(partialFile, getPath(body), StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        DurableFiles.movePath(partialFile, getPath(body));
+      }
     } catch (IOException e) {
       // The file may have its name without being durable.
       unreadableBodies.add(body);
@@ -155,7 +160,7 @@ public final class BodyFiles {
 
   private StoreException markUnreadable(BodyId body, IOException cause, boolean isPermanent) {
     boolean isMissing = cause instanceof NoSuchFileException;
-    if (unreadableBodies.add(body) && !isMissing) {
+    if ((body.hasSingleCopy() || unreadableBodies.add(body)) && !isMissing) {
       LOGGER.warn("cannot read {}: {}", getPath(body), cause.getMessage());
     }
     String message =

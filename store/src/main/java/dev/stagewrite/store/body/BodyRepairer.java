@@ -74,7 +74,9 @@ final class BodyRepairer {
 
   /** May be called on any thread. */
   void addBody(BodyId body) {
-    checks.putIfAbsent(body, new Check(Status.UNCHECKED, System.nanoTime()));
+    if (!body.hasSingleCopy()) {
+      checks.putIfAbsent(body, new Check(Status.UNCHECKED, System.nanoTime()));
+    }
   }
 
   /** Makes the node unready until it has looked for every body. May be called on any thread. */
@@ -136,7 +138,8 @@ final class BodyRepairer {
     List<BodyId> missing;
     do {
       List<BodyId> page = state.listBodies(scanPosition, SCAN_PAGE_SIZE);
-      missing = page.stream().filter(body -> !files.hasFile(body)).toList();
+      missing =
+          page.stream().filter(body -> !body.hasSingleCopy() && !files.hasFile(body)).toList();
       for (BodyId body : missing) {
         checks.merge(
             body,

@@ -45,7 +45,7 @@ final class BodyScrubber {
     if (range == null) {
       chooseOrigin(state);
       replicaScrub.run(state);
-    } else if (state.isReferenced(range.body())) {
+    } else if (!range.body().hasSingleCopy() && state.isReferenced(range.body())) {
       files.openVerified(range.takeSegment(), bytes -> {}).close();
       remainder = range.skipSegment().length() > 0 ? range.skipSegment() : null;
     }

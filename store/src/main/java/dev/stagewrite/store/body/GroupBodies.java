@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class GroupBodies {
   private final int groupIndex;
   private final @Nullable BodyFiles files;
   private final @Nullable HedgedCaller peerCaller;
+  private final HolderMonitor holderMonitor = new HolderMonitor();
   private final SlowNodes slowNodes = new SlowNodes();
 
   /** The latest segments of which no replica had an intact copy. */
@@ -72,10 +74,33 @@ public final class GroupBodies {
         peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
   }
 
-  public int chooseChecksumMask() {
-    return environment.directory().hasStoreId()
-        ? ThreadLocalRandom.current().nextInt(1, BodyId.CHECKSUM_MASK_LIMIT)
-        : 0;
+  /**
+   * Gives a new body its checksum mask and, for a single copy, its holder. A store without an id
+   * may have nodes that know neither.
+   */
+  public BodyId placeBody(BodyId body, WriteHints hints) {
+    if (!environment.directory().hasStoreId()) {
+      return body;
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    List<Integer> members = environment.topology().getMembers(groupIndex);
+    Integer holderIndex =
+        files != null
+            ? environment.topology().nodeIndex()
+            : members.get(random.nextInt(members.size()));
+    return new BodyId(
+        body.nodeIndex(),
+        body.epoch(),
+        body.number(),
+        body.sizeBytes(),
+        random.nextInt(1, BodyId.CHECKSUM_MASK_LIMIT),
+        hints.isSingleCopy() ? holderIndex : null);
+  }
+
+  private boolean isLocal(BodyId body) {
+    Integer holderIndex = body.holderIndex();
+    return files != null
+        && (holderIndex == null || holderIndex == environment.topology().nodeIndex());
   }
 
   public BodyUpload startUpload(BodyId body, WriteHints requestedHints) {
@@ -84,7 +109,11 @@ public final class GroupBodies {
             ? requestedHints.withCachePolicy(CachePolicy.KEEP)
             : requestedHints;
     Map<Integer, BodySink> sinks = new LinkedHashMap<>();
-    for (int member : environment.topology().getMembers(groupIndex)) {
+    Integer holderIndex = body.holderIndex();
+    for (int member :
+        holderIndex == null
+            ? environment.topology().getMembers(groupIndex)
+            : List.of(holderIndex)) {
       sinks.put(
           member,
           member == environment.topology().nodeIndex()
@@ -177,7 +206,7 @@ public final class GroupBodies {
               remainder ->
                   remainder.length() == 0 ? output.end() : sendSegments(remainder, output));
     }
-    if (files != null
+    if (isLocal(range.body())
         && range.length() <= ZERO_COPY_LIMIT_BYTES
         && output instanceof HttpServerResponse response) {
       return openLocalRange(range, bytes -> {})
@@ -233,27 +262,23 @@ public final class GroupBodies {
 
   /** Reads a segment from the local copy, or else from a peer. */
   Future<Buffer> readSegment(BodyRange segment) {
-    BodyFiles local = files;
+    BodyFiles local = isLocal(segment.body()) ? files : null;
     HedgedCaller caller = peerCaller;
     Future<Buffer> localContent =
         local == null
             ? Future.failedFuture(Failures.createLost("no local copy"))
             : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
     Future<Buffer> content = localContent;
-    if (caller != null) {
-      content =
-          content.recover(
-              failure ->
-                  caller.callOnce(
-                      READ_TIMEOUT_MILLIS,
-                      peer ->
-                          environment
-                              .client()
-                              .callPeer(
-                                  peer,
-                                  PeerOperation.READ_BODY,
-                                  groupIndex,
-                                  Codec.encodeBuffer(segment))));
+    IntFunction<Future<Buffer>> readFromPeer =
+        peer ->
+            environment
+                .client()
+                .callPeer(peer, PeerOperation.READ_BODY, groupIndex, Codec.encodeBuffer(segment));
+    Integer holderIndex = segment.body().holderIndex();
+    if (holderIndex != null && local == null) {
+      content = holderMonitor.monitorRead(holderIndex, readFromPeer.apply(holderIndex));
+    } else if (holderIndex == null && caller != null) {
+      content = content.recover(failure -> caller.callOnce(READ_TIMEOUT_MILLIS, readFromPeer));
     }
     return content.recover(
         failure -> {

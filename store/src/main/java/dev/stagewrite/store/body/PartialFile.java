@@ -73,7 +73,7 @@ final class PartialFile implements AutoCloseable {
       writtenBytes +=
           channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)), writtenBytes);
     }
-    if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+    if (!body.hasSingleCopy() && writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
       syncedBytes = writtenBytes;
     }
@@ -92,7 +92,9 @@ final class PartialFile implements AutoCloseable {
     if (!checksums.finishTrailer().equals(ByteBuffers.viewBytes(receivedTrailer))) {
       throw new IOException("body " + body.toName() + " was damaged in transit");
     }
-    channel.force(false);
+    if (!body.hasSingleCopy()) {
+      channel.force(false);
+    }
     files.publishFile(path, body);
     if (usesDirectIo) {
       files.getUncachedBodies().addBody(body);

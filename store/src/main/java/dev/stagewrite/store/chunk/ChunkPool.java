@@ -49,9 +49,7 @@ public final class ChunkPool {
   private static @Nullable ByteBuffer findLargeChunk() {
     ByteBuffer chunk = LARGE_CHUNKS.pollFirst();
     if (chunk == null && LARGE_CHUNK_PERMITS.tryAcquire()) {
-      chunk =
-          HugePages.allocateBuffer(LARGE_CHUNK_BYTES)
-              .orElseGet(() -> allocateAligned(LARGE_CHUNK_BYTES));
+      chunk = allocateAligned(LARGE_CHUNK_BYTES);
       CLEANER.register(chunk, LARGE_CHUNK_PERMITS::release);
     }
     return chunk;

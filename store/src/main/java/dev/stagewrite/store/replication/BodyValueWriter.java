@@ -39,7 +39,7 @@ final class BodyValueWriter implements KeyValueStore.ValueWriter {
     this.group = group;
     this.key = key;
     this.sizeBytes = sizeBytes;
-    body = group.allocateBody(sizeBytes, bodies.chooseChecksumMask());
+    body = group.allocateBody(sizeBytes).map(allocated -> bodies.placeBody(allocated, hints));
     upload = body.map(allocated -> bodies.startUpload(allocated, hints));
   }
 

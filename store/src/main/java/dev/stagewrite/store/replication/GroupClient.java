@@ -153,9 +153,9 @@ final class GroupClient {
                         : failure));
   }
 
-  Future<BodyId> allocateBody(long sizeBytes, int checksumMask) {
+  Future<BodyId> allocateBody(long sizeBytes) {
     Future<?> opened = isAvailable() ? Future.succeededFuture() : writes.submitRequest(EMPTY_WRITE);
-    return opened.map(unused -> session.allocateBody(sizeBytes, checksumMask));
+    return opened.map(unused -> session.allocateBody(sizeBytes));
   }
 
   void releaseBody(BodyId body) {

@@ -85,13 +85,13 @@ final class WriterSession {
   }
 
   /** Returns a new id, which replicas protect until {@link #releaseBody}. */
-  synchronized BodyId allocateBody(long sizeBytes, int checksumMask) {
+  synchronized BodyId allocateBody(long sizeBytes) {
     SessionRecord session = acknowledged;
     if (session == null) {
       throw Failures.createUnavailable("node " + nodeIndex + " has no session with the group");
     }
     openBodyNumbers.add(nextBodyNumber);
-    return new BodyId(nodeIndex, session.epoch(), nextBodyNumber++, sizeBytes, checksumMask);
+    return new BodyId(nodeIndex, session.epoch(), nextBodyNumber++, sizeBytes, 0);
   }
 
   /** Declares that no further batch will reference {@code body}. */

@@ -18,21 +18,34 @@ import org.jspecify.annotations.Nullable;
  * @param checksumMask a random value that is XORed into each block checksum, so that the file of
  *     another body fails them; 0 in a store without an id, where a node of release 0.1.0 may read
  *     it
+ * @param holderIndex the only node that stores the value; null if every member of the group does
  */
 public record BodyId(
     int nodeIndex,
     long epoch,
     long number,
     long sizeBytes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int checksumMask) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int checksumMask,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer holderIndex) {
   /** Values up to this size are stored in the log and the database. */
   public static final int INLINE_LIMIT_BYTES = 64 * 1024;
 
   private static final Pattern NAME =
-      Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:-([1-9]\\d{0,8}))?");
+      Pattern.compile(
+          "(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:-([1-9]\\d{0,8})(?:-(\\d{1,9}))?)?");
 
   /** The exclusive upper bound of {@code checksumMask}. */
   public static final int CHECKSUM_MASK_LIMIT = 1_000_000_000;
+
+  /** Names a replicated value. */
+  public BodyId(int nodeIndex, long epoch, long number, long sizeBytes, int checksumMask) {
+    this(nodeIndex, epoch, number, sizeBytes, checksumMask, null);
+  }
+
+  /** Returns whether the value has one copy, which is neither synced nor repaired. */
+  public boolean hasSingleCopy() {
+    return holderIndex != null;
+  }
 
   /** Parses the result of {@link #toName}; empty for any other text. */
   public static Optional<BodyId> parseName(String name) {
@@ -44,7 +57,8 @@ public record BodyId(
                 Long.parseLong(matcher.group(2)),
                 Long.parseLong(matcher.group(3)),
                 Long.parseLong(matcher.group(4)),
-                matcher.group(5) == null ? 0 : Integer.parseInt(matcher.group(5))))
+                matcher.group(5) == null ? 0 : Integer.parseInt(matcher.group(5)),
+                matcher.group(6) == null ? null : Integer.valueOf(matcher.group(6))))
         : Optional.empty();
   }
 
@@ -64,6 +78,7 @@ public record BodyId(
         + number
         + "-"
         + sizeBytes
-        + (checksumMask == 0 ? "" : "-" + checksumMask);
+        + (checksumMask == 0 ? "" : "-" + checksumMask)
+        + (holderIndex == null ? "" : "-" + holderIndex);
   }
 }

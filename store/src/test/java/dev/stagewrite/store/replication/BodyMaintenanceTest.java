@@ -7,6 +7,7 @@ import static dev.stagewrite.store.replication.TestCluster.writeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.Failures;
@@ -261,7 +262,8 @@ class BodyMaintenanceTest {
           0,
           store ->
               writeValue(
-                  store.startWrite("key", value.length, new WriteHints(CachePolicy.KEEP, true)),
+                  store.startWrite(
+                      "key", value.length, new WriteHints(CachePolicy.KEEP, true, false)),
                   value,
                   Condition.NONE));
     }
@@ -332,5 +334,31 @@ class BodyMaintenanceTest {
       cluster.putValue(0, key, value);
     }
     waitUntil("every chunk is released", () -> ChunkPool.countChunksInFlight() <= initialCount);
+  }
+
+  @Test
+  void singleCopyIsReadThroughEveryNodeAndIsLostWithItsHolder() throws IOException {
+    cluster.startAll();
+    cluster.runCall(
+        1,
+        store ->
+            writeValue(
+                store.startWrite(
+                    "key", VALUE.length, new WriteHints(CachePolicy.KEEP, false, true)),
+                VALUE,
+                Condition.NONE));
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.downloadRange(node, "key", 0, VALUE.length)).isEqualTo(VALUE);
+    }
+    cluster.stopNodes(1);
+    waitUntil(
+        "the value is lost",
+        () -> Failures.isLost(catchThrowable(() -> cluster.getValue(0, "key"))));
+    cluster.startAll();
+    assertThat(cluster.getValue(0, "key")).isEqualTo(VALUE);
+    assertThat(IntStream.range(0, 3).map(node -> cluster.listBodyFiles(node).size()))
+        .containsExactly(0, 1, 0);
+    cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
+    waitForFileCount(0);
   }
 }
