@@ -87,3 +87,13 @@ A review found three gaps in durability and atomicity, all fixed, none reproduce
 - A writer could use a directory that another thread had created and not yet synced. Each process
   now syncs the names of all ancestors once.
 - An unconditional replacement did not take the lock, and could be lost under a conditional one.
+
+## The SDK for every other store
+
+The own client had never met AWS, and a reading against its documentation found gaps: FIPS and virtual-hosted endpoints,
+encryption and requester-pays headers, proxies, expired tokens and throttled keys of a bulk delete. Closing each by hand would
+rebuild the SDK's pipeline. So `SdkObjectStore` now serves every store but the bundled one, at the CPU cost in the table above,
+and the own client lost AWS's endpoint rules, its error codes and multipart uploads.
+
+The variable selects the client. Probing an endpoint for the placement header was rejected: the probe would need the proxy and
+addressing settings that only the SDK has. The SDK's retries stay off, because they cover no response body.

@@ -9,6 +9,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +23,30 @@ public final class TlsContexts {
       if (pemFile == null) {
         return SSLContext.getDefault();
       }
+
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, createTrustManagers(pemFile), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw createFailure(pemFile, e);
+    }
+  }
+
+  /** Trusts only the authorities in {@code pemFile}. */
+  public static TrustManager[] createTrustManagers(Path pemFile) {
+    try {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(readTrustStore(pemFile));
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
+      return factory.getTrustManagers();
     } catch (GeneralSecurityException | IOException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT, "Cannot load STAGEWRITE_TLS_CA=" + pemFile + ": " + e, e);
+      throw createFailure(pemFile, e);
     }
+  }
+
+  private static StagewriteException createFailure(@Nullable Path pemFile, Exception cause) {
+    return new StagewriteException(
+        ErrorCode.INVALID_INPUT, "Cannot load STAGEWRITE_TLS_CA=" + pemFile + ": " + cause, cause);
   }
 
   private static KeyStore readTrustStore(Path pemFile)

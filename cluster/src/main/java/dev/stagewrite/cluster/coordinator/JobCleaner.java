@@ -72,7 +72,8 @@ final class JobCleaner {
             duration -> {},
             environment.random(),
             environment.parallelism(),
-            environment.catalogs());
+            environment.catalogs(),
+            environment.exchange());
     Runnable cleanup =
         () -> {
           collectGarbage(withoutSleep, key);

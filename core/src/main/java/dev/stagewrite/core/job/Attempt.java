@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * concurrently.
  */
 public final class Attempt {
+  private static final int KEY_CANDIDATE_LIMIT = 4096;
+
   private final Job job;
   private final int batchIndex;
   private final StageLayout layout;
@@ -28,6 +32,7 @@ public final class Attempt {
   private final AtomicInteger startedFileCount = new AtomicInteger();
   private final Queue<StagedFile> files = new ConcurrentLinkedQueue<>();
   private final Queue<Fragment.RemovedFile> removedFiles = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger nextFileNumber = new AtomicInteger();
   private volatile boolean isSealed;
 
   Attempt(Job job, int batchIndex, @Nullable String generation) {
@@ -48,14 +53,7 @@ public final class Attempt {
 
   /** Uploads one Parquet file. After a failure the attempt can no longer be staged. */
   public StagedFile writeFile(Payload payload, FileMetrics metrics) {
-    Location location = layout.getFile(batchIndex, id, startedFileCount.getAndIncrement());
-    if (isSealed) {
-      throw StagewriteException.of(
-          ErrorCode.FAILURE,
-          "Cannot write %s: the attempt of batch %d was already staged",
-          location,
-          batchIndex);
-    }
+    Location location = createKey(startFile(), "");
     boolean isDataFile = layout.isPublished();
     if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
       throw StagewriteException.ofInvalidInput(
@@ -75,6 +73,54 @@ public final class Attempt {
         .putObject(location, isDataFile ? payload.withCacheBypass() : payload, WriteCondition.NONE);
     files.add(file);
     return file;
+  }
+
+  /**
+   * Writes an exchange object that may have a single copy. Running the batch again must reproduce
+   * its rows (rule 15).
+   */
+  public StagedFile writeReproducibleFile(Payload payload, FileMetrics metrics) {
+    if (layout.isPublished() || layout.generation() == 0) {
+      return writeFile(payload, metrics);
+    }
+    int fileIndex = startFile();
+    Table table = job.getTable();
+    ExchangeDirectory.Owner owner =
+        new ExchangeDirectory.Owner(
+            table.getLocation(), job.getId(), layout.stageIndex(), layout.generation());
+    Location location =
+        table
+            .getEnvironment()
+            .exchange()
+            .writeObject(table.getStore(), owner, suffix -> createKey(fileIndex, suffix), payload);
+    StagedFile file =
+        new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
+    files.add(file);
+    return file;
+  }
+
+  private int startFile() {
+    int fileIndex = startedFileCount.getAndIncrement();
+    if (isSealed) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Cannot write a file: the attempt of batch %d was already staged",
+          batchIndex);
+    }
+    return fileIndex;
+  }
+
+  /** Skips file numbers until the key gives the store's nodes an even share of the job's files. */
+  private Location createKey(int fileIndex, String suffix) {
+    long ordinal = (long) job.getId().hashCode() + batchIndex + fileIndex;
+    for (int candidateCount = 1; ; candidateCount++) {
+      Location key =
+          new Location(layout.getFile(batchIndex, id, nextFileNumber.getAndIncrement()) + suffix);
+      if (candidateCount == KEY_CANDIDATE_LIMIT
+          || job.getTable().getStore().isBalancedLocation(key, ordinal)) {
+        return key;
+      }
+    }
   }
 
   /**

@@ -32,6 +32,11 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
     return request.apply(delegate);
   }
 
+  @Override
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return delegate.isBalancedLocation(location, ordinal);
+  }
+
   private synchronized void checkBucket(Location location) {
     for (int attempt = 1; !checkedBuckets.contains(location.getBucket()); attempt++) {
       // The probe is beside the object, so it needs no further permission and cleanup finds it.

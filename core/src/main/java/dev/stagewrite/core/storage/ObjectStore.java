@@ -30,6 +30,12 @@ public interface ObjectStore {
   /** The maximum number of locations in one {@link #deleteObjects} call. */
   int MAXIMUM_DELETE_COUNT = 1000;
 
+  /**
+   * A store may keep only one copy of an object whose name ends with this. Reading a lost one
+   * throws {@link ErrorCode#CORRUPT_DATA}.
+   */
+  String SINGLE_COPY_SUFFIX = ".single";
+
   /** Reads a whole object, or returns empty if it does not exist. */
   Optional<StoredObject> getObject(Location location);
 
@@ -77,6 +83,14 @@ public interface ObjectStore {
 
   /** Returns the time after which a listing of {@code prefix} is certain to reflect a write. */
   Duration getListingStaleness(Location prefix);
+
+  /**
+   * Returns whether {@code location} is a good name for the object with {@code ordinal}. Objects
+   * with consecutive ordinals and such names load the store's nodes evenly. Sends no request.
+   */
+  default boolean isBalancedLocation(Location location, long ordinal) {
+    return true;
+  }
 
   /** Passes every page of a listing to {@code consumer}. */
   default void forEachPage(Location prefix, Depth depth, Consumer<ListPage> consumer) {

@@ -50,12 +50,26 @@ public final class ObjectStores {
         return request.apply(store != null ? store : createS3Store());
       }
 
+      @Override
+      public boolean isBalancedLocation(Location location, long ordinal) {
+        ObjectStore store = s3Store;
+        return store == null || location.isLocal() || store.isBalancedLocation(location, ordinal);
+      }
+
       // Created on first use, so that a local job needs no S3 settings.
       private synchronized ObjectStore createS3Store() {
         if (s3Store == null) {
+          S3Settings settings = S3Settings.fromVariables(variables);
+          SdkOptions options = SdkOptions.fromVariables(variables);
+          boolean isBundledStore =
+              S3Settings.findVariable(variables, "STAGEWRITE_S3_ENDPOINTS").isPresent()
+                  && !settings.endpoints().stream().allMatch(S3Settings::isAws)
+                  && options.equals(SdkOptions.DEFAULT);
           s3Store =
               new ConditionCheckingObjectStore(
-                  new S3ObjectStore(S3Settings.fromVariables(variables)));
+                  isBundledStore
+                      ? new S3ObjectStore(settings)
+                      : new SdkObjectStore(settings, options));
         }
         return s3Store;
       }

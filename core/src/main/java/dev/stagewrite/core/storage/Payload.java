@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -122,5 +123,17 @@ public final class Payload {
   /** Returns a new stream over the content. */
   public InputStream openStream() {
     return new org.apache.avro.util.ByteBufferInputStream(getBuffers());
+  }
+
+  /**
+   * Writes the content in small steps, because the JDK copies a heap buffer whole for each call.
+   */
+  public void writeTo(WritableByteChannel channel) throws IOException {
+    for (ByteBuffer buffer : getBuffers()) {
+      for (int end = buffer.limit(); buffer.position() < end; ) {
+        channel.write(
+            buffer.limit(buffer.position() + Math.min(end - buffer.position(), 256 << 10)));
+      }
+    }
   }
 }

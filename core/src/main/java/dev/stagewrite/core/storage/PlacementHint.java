@@ -21,6 +21,7 @@ record PlacementHint(
   static final String HEADER_NAME = "x-stagewrite-placement";
   static final PlacementHint ABSENT = new PlacementHint("", 0, Set.of(), Set.of());
 
+  private static final int REPLICA_COUNT = 3;
   private static final Pattern FORMAT =
       Pattern.compile("v1 groups=(\\d{1,9}) holds=([\\d,]*) leads=([\\d,]*)");
   private static final Pattern GROUP_INDEX = Pattern.compile("\\d{1,9}");
@@ -58,6 +59,19 @@ record PlacementHint(
     CRC32C checksum = new CRC32C();
     checksum.update(("o/" + location.getBucket() + "/" + location.getKey()).getBytes(UTF_8));
     return (int) ((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 33);
+  }
+
+  /**
+   * Returns whether a key is in the group of {@code ordinal}. Any run of ordinals covers the groups
+   * evenly, and consecutive ones share no node.
+   */
+  boolean isBalanced(int keyHash, long ordinal) {
+    if (groupCount == 0) {
+      return true;
+    }
+    long position = (long) REPLICA_COUNT * Math.floorMod(ordinal, groupCount);
+    long shift = groupCount % REPLICA_COUNT == 0 ? position / groupCount : 0;
+    return keyHash % groupCount == (position + shift) % groupCount;
   }
 
   Role getRole(int keyHash) {

@@ -34,6 +34,11 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
   }
 
   @Override
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return delegate.isBalancedLocation(location, ordinal);
+  }
+
+  @Override
   public List<DeleteFailure> deleteObjects(List<Location> locations) {
     locations.forEach(this::checkAllowed);
     return delegate.deleteObjects(locations);

@@ -1,12 +1,12 @@
 package dev.stagewrite.core.storage;
 
-import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,9 +51,7 @@ final class S3Call {
   }
 
   static S3Call ofObject(String method, Location location) {
-    if (location.getKey().isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Location %s is a bucket, not an object", location);
-    }
+    StorageErrors.checkObjectLocation(location);
     return new S3Call(method, location, location.getKey());
   }
 
@@ -81,15 +79,25 @@ final class S3Call {
   S3Call setPayload(Payload content, S3Settings.UploadChecksum checksum) {
     payload = content;
     writtenBytes = content.getSizeBytes();
+    headers.putAll(getHintHeaders(location, content));
+    return checksum == S3Settings.UploadChecksum.MD5
+        ? setHeader("content-md5", encodeMd5(content))
+        : setHeader(CRC32C_HEADER, encodeCrc32c(content));
+  }
+
+  /** Returns the headers that only the bundled store knows (docs/s3-api.md). */
+  static Map<String, String> getHintHeaders(Location location, Payload content) {
+    Map<String, String> hints = new TreeMap<>();
     if (content.hasReserveAccess()) {
-      setHeader("x-stagewrite-reserve", "use");
+      hints.put("x-stagewrite-reserve", "use");
     }
     if (content.bypassesCache()) {
-      setHeader("x-stagewrite-cache", "bypass");
+      hints.put("x-stagewrite-cache", "bypass");
     }
-    return checksum == S3Settings.UploadChecksum.MD5
-        ? setHeader("content-md5", Base64.getEncoder().encodeToString(computeMd5(content)))
-        : setHeader(CRC32C_HEADER, encodeCrc32c(content));
+    if (location.uri().endsWith(ObjectStore.SINGLE_COPY_SUFFIX)) {
+      hints.put("x-stagewrite-copies", "1");
+    }
+    return hints;
   }
 
   S3Call setDocument(Payload document) {
@@ -116,11 +124,11 @@ final class S3Call {
     return this;
   }
 
-  private static byte[] computeMd5(Payload content) {
+  static String encodeMd5(Payload content) {
     try {
       MessageDigest digest = MessageDigest.getInstance("MD5");
       content.getBuffers().forEach(digest::update);
-      return digest.digest();
+      return Base64.getEncoder().encodeToString(digest.digest());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }

@@ -6,21 +6,25 @@ import dev.stagewrite.core.storage.S3Settings.UploadChecksum;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
-/** The S3 API, with retries and with failover between the endpoints of one store. */
+/**
+ * The client of the bundled store, which routes each request to a healthy node that holds its key.
+ */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
-  private static final String STALENESS_HEADER = "x-stagewrite-listing-staleness-ms";
+  static final String STALENESS_HEADER = "x-stagewrite-listing-staleness-ms";
+  private static final long COPIED_BYTES_PER_TIMEOUT = 32 << 20;
   private static final long DELETE_COST_BYTES = 32 << 10;
   private final S3Settings settings;
   private final S3Transport transport;
@@ -56,10 +60,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .expectStatuses(404),
         (response, body) -> {
           long sizeBytes = response.getEntity().getContentLength();
-          if (sizeBytes > Integer.MAX_VALUE - 8) {
-            throw StagewriteException.ofInvalidInput(
-                "Object %s has %d bytes, too many to read at once", location, sizeBytes);
-          }
+          StorageErrors.checkReadableAtOnce(location, sizeBytes);
           byte[] content = sizeBytes < 0 ? body.readAllBytes() : new byte[(int) sizeBytes];
           if (sizeBytes > 0) {
             readFully(body, content, content.length);
@@ -122,21 +123,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                               .equals(getHeader(response, "ETag").replace("\"", "")))) {
                     return false;
                   }
-                  byte[] buffer = new byte[(int) Math.min(length, S3Transport.BUFFER_BYTES)];
-                  for (long position = offset;
-                      position < offset + length;
-                      position += buffer.length) {
-                    int count = (int) Math.min(buffer.length, offset + length - position);
-                    readFully(body, buffer, count);
-                    try {
-                      sink.write(position, ByteBuffer.wrap(buffer, 0, count));
-                    } catch (IOException e) {
-                      throw new StagewriteException(
-                          ErrorCode.FAILURE,
-                          "Cannot store the bytes read from " + location + ": " + e,
-                          e);
-                    }
-                  }
+                  sink.copyStream(body, location, offset, length);
                   return true;
                 })
             .orElse(false);
@@ -157,73 +144,38 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         (response, body) -> getHeader(response, "ETag"));
   }
 
+  /** Leaves this rare case to the SDK, with another node after each failure. */
   private Optional<String> putMultipartObject(
       Location location, Payload payload, WriteCondition condition) {
-    try {
-      return RetryPolicy.ofTimeout(settings.retryTimeout())
-          .retryOn(ErrorCode.CONFLICT, () -> uploadParts(location, payload, condition));
-    } catch (StagewriteException e) {
-      // To callers, CONFLICT would mean that the table has changed.
-      throw e.getCode() == ErrorCode.CONFLICT
-          ? new StagewriteException(ErrorCode.STORE_UNAVAILABLE, String.valueOf(e.getMessage()), e)
-          : e;
-    }
+    AtomicInteger endpointIndex = new AtomicInteger(PlacementHint.computeKeyHash(location));
+    return RetryPolicy.ofTimeout(settings.retryTimeout())
+        .retryOn(
+            ErrorCode.STORE_UNAVAILABLE,
+            () -> {
+              URI endpoint =
+                  settings
+                      .endpoints()
+                      .get(
+                          Math.floorMod(
+                              endpointIndex.getAndIncrement(), settings.endpoints().size()));
+              // The store answers a completion only after it has copied the parts.
+              Duration timeout =
+                  settings
+                      .stallTimeout()
+                      .multipliedBy(1 + payload.getSizeBytes() / COPIED_BYTES_PER_TIMEOUT);
+              try (SdkObjectStore node =
+                  new SdkObjectStore(
+                      settings.withEndpoint(endpoint, timeout), SdkOptions.DEFAULT)) {
+                return node.putObject(location, payload, condition);
+              }
+            });
   }
 
-  /** An upload that fails is left to cleanup, which lists and aborts it. */
-  private Optional<String> uploadParts(
-      Location location, Payload payload, WriteCondition condition) {
-    String uploadId =
-        S3Xml.getText(
-            requestDocument(
-                S3Call.ofObject("POST", location).setParameter("uploads", ""),
-                "InitiateMultipartUploadResult"),
-            "UploadId");
-    List<Map<String, String>> parts = new ArrayList<>();
-    for (long offset = 0; offset < payload.getSizeBytes(); offset += settings.maximumPutBytes()) {
-      String partNumber = Integer.toString(parts.size() + 1);
-      // Stores differ in their support for checksums of parts, but all verify Content-MD5.
-      S3Call call =
-          S3Call.ofObject("PUT", location)
-              .setParameter("uploadId", uploadId)
-              .setParameter("partNumber", partNumber)
-              .setPayload(payload.slice(offset, settings.maximumPutBytes()), UploadChecksum.MD5);
-      parts.add(
-          Map.of(
-              "PartNumber",
-              partNumber,
-              "ETag",
-              transport
-                  .sendCall(call, (response, body) -> getHeader(response, "ETag"))
-                  .orElseThrow()));
-    }
-    S3Call completion =
-        S3Call.ofObject("POST", location)
-            .setParameter("uploadId", uploadId)
-            .setDocument(S3Xml.formatDocument("CompleteMultipartUpload", "Part", parts))
-            .setCondition(condition);
-    completion.writtenBytes = payload.getSizeBytes();
-    return completeUpload(new IncompleteUpload(location, uploadId), completion);
-  }
-
-  /** Aborts an upload that the store will never complete. */
-  private Optional<String> completeUpload(IncompleteUpload upload, S3Call completion) {
-    try {
-      Optional<String> etag =
-          transport.sendCall(
-              completion,
-              (response, body) ->
-                  S3Xml.getText(S3Xml.parseResult(body, "CompleteMultipartUploadResult"), "ETag"));
-      if (etag.isEmpty()) {
-        abortUpload(upload);
-      }
-      return etag;
-    } catch (StagewriteException e) {
-      if (e.getCode() == ErrorCode.CONFLICT) {
-        abortUpload(upload);
-      }
-      throw e;
-    }
+  @Override
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return transport
+        .findPlacement(location.getBucket())
+        .isBalanced(PlacementHint.computeKeyHash(location), ordinal);
   }
 
   @Override
@@ -269,11 +221,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public List<DeleteFailure> deleteObjects(List<Location> locations) {
     List<Map<String, String>> keys = new ArrayList<>();
     for (Location location : locations) {
-      if (!location.getBucket().equals(locations.get(0).getBucket())) {
-        throw new IllegalArgumentException(
-            location + " is not in the bucket of " + locations.get(0));
-      }
-      if (location.getKey().chars().allMatch(character -> character >= ' ' && character < 0xfffe)) {
+      StorageErrors.checkSameBucket(location, locations.get(0));
+      if (S3Xml.canEncode(location.getKey())) {
         keys.add(Map.of("Key", location.getKey()));
       } else {
         // XML cannot carry this key.
@@ -335,9 +284,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public Duration getListingStaleness(Location prefix) {
-    if (settings.endpoints().stream().allMatch(S3Settings::isAws)) {
-      return Duration.ZERO;
-    }
+
     return transport
         .sendCall(
             S3Call.ofBucket("HEAD", prefix).expectStatuses(403, 404),

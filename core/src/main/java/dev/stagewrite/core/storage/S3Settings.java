@@ -119,6 +119,19 @@ public record S3Settings(
         sizeBytes);
   }
 
+  S3Settings withEndpoint(URI endpoint, Duration newStallTimeout) {
+    return new S3Settings(
+        List.of(endpoint),
+        region,
+        credentials,
+        trustedCertificates,
+        checksum,
+        listingStaleness,
+        newStallTimeout,
+        retryTimeout,
+        maximumPutBytes);
+  }
+
   private static AwsCredentialsProvider readCredentials(Map<String, String> variables) {
     String accessKey = findVariable(variables, "AWS_ACCESS_KEY_ID").orElse(null);
     String secretKey = findVariable(variables, "AWS_SECRET_ACCESS_KEY").orElse(null);
@@ -158,7 +171,7 @@ public record S3Settings(
   }
 
   /** Returns the first of the variables that is set and not empty. */
-  private static Optional<String> findVariable(Map<String, String> variables, String... names) {
+  static Optional<String> findVariable(Map<String, String> variables, String... names) {
     return Stream.of(names)
         .map(name -> variables.getOrDefault(name, ""))
         .filter(value -> !value.isEmpty())

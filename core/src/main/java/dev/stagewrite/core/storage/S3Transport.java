@@ -18,13 +18,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -35,14 +32,11 @@ import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /**
  * Sends calls, with retries, to the endpoints that currently answer quickly. The SDK provides
- * credentials, signatures and AWS's endpoint rules; its request pipeline is bypassed for its CPU
- * cost (journal/s3-client.md).
+ * credentials and signatures; its request pipeline is bypassed for its CPU cost
+ * (journal/s3-client.md).
  */
 final class S3Transport implements AutoCloseable {
   static final int BUFFER_BYTES = 128 << 10;
@@ -102,31 +96,18 @@ final class S3Transport implements AutoCloseable {
   }
 
   private List<S3Endpoint> createEndpoints(String bucket) {
-    Stream<URI> bucketUris =
-        settings.endpoints().isEmpty()
-            ? Stream.of(resolveAwsEndpoint(bucket, settings.region()))
-            : settings.endpoints().stream().map(endpoint -> URI.create(endpoint + "/" + bucket));
-    return bucketUris.map(uri -> new S3Endpoint(uri, settings, clock)).toList();
+    return settings.endpoints().stream()
+        .map(endpoint -> new S3Endpoint(URI.create(endpoint + "/" + bucket), settings, clock))
+        .toList();
   }
 
-  static URI resolveAwsEndpoint(String bucket, String region) {
-    try {
-      return S3EndpointProvider.defaultProvider()
-          .resolveEndpoint(parameters -> parameters.bucket(bucket).region(Region.of(region)))
-          .join()
-          .endpointUrl()
-          .toUri();
-    } catch (CompletionException | SdkException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT,
-          "AWS has no endpoint for bucket '"
-              + bucket
-              + "' and AWS_REGION='"
-              + region
-              + "': "
-              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
-          e);
-    }
+  /** Returns the hint of any endpoint of {@code bucket} that has sent one. */
+  PlacementHint findPlacement(String bucket) {
+    return endpointsByBucket.getOrDefault(bucket, List.of()).stream()
+        .map(S3Endpoint::getPlacement)
+        .filter(hint -> hint.groupCount() > 0)
+        .findFirst()
+        .orElse(PlacementHint.ABSENT);
   }
 
   private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call) {
@@ -135,8 +116,12 @@ final class S3Transport implements AutoCloseable {
     }
     // Multipart uploads and their parts are not stored under the key of the object.
     boolean hasPlacement = !call.key.isEmpty() && call.parameters.isEmpty();
-    // Any replica transfers a body equally well. Other requests batch best at the leader.
-    boolean mayTransferBody = call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES;
+    // Any replica transfers a body equally well, but a single copy is written and read at the
+    // leader.
+    // Other requests batch best there.
+    boolean mayTransferBody =
+        (call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES)
+            && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
     int keyHash = PlacementHint.computeKeyHash(call.location);
     List<Candidate> candidates = new ArrayList<>(endpoints.size());
     for (S3Endpoint endpoint : endpoints) {
@@ -206,8 +191,7 @@ final class S3Transport implements AutoCloseable {
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
-                    entity == null ? InputStream.nullInputStream() : entity.getContent(),
-                    call.writtenBytes);
+                    entity == null ? InputStream.nullInputStream() : entity.getContent());
             try {
               return readResponse(endpoint.signer, call, reader, response, body, signedAt);
             } finally {
@@ -302,20 +286,14 @@ final class S3Transport implements AutoCloseable {
       Instant signedAt)
       throws IOException {
     int status = response.getCode();
-    S3Xml.ErrorDocument error;
-    try {
-      if (status / 100 == 2) {
-        return Optional.of(reader.readResponse(response, body));
-      }
-      error = S3Xml.parseError(body.readNBytes(MAXIMUM_ERROR_BYTES));
-    } catch (S3Xml.EmbeddedErrorException e) {
-      status = e.getStatus();
-      error = e.error;
+    if (status / 100 == 2) {
+      return Optional.of(reader.readResponse(response, body));
     }
+    S3Xml.ErrorDocument error = S3Xml.parseError(body.readNBytes(MAXIMUM_ERROR_BYTES));
     boolean isSkewed = (status == 400 || status == 403) && signer.correctClock(response, signedAt);
     S3Refusal refusal = new S3Refusal(call, status, error, isSkewed);
     if (!refusal.isExpected()) {
-      throw refusal.toException(response, settings.region());
+      throw refusal.toException();
     }
     return Optional.empty();
   }

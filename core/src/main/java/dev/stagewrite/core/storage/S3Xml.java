@@ -21,39 +21,18 @@ final class S3Xml {
   /** The fields of an error response; both are empty if it has no such document. */
   record ErrorDocument(String code, String message) {}
 
-  /** An error document in a response with status 200. */
-  static final class EmbeddedErrorException extends IOException {
-    private static final long serialVersionUID = 1;
-    final transient ErrorDocument error;
-
-    EmbeddedErrorException(ErrorDocument error) {
-      this.error = error;
-    }
-
-    /** Returns the error's usual status if that decides how it is handled, and otherwise 200. */
-    int getStatus() {
-      return switch (error.code()) {
-        case "NoSuchKey" -> 404;
-        case "ConditionalRequestConflict", "OperationAborted" -> 409;
-        case "PreconditionFailed" -> 412;
-        case "ServiceUnavailable" -> 503;
-        default -> 200;
-      };
-    }
-  }
-
   private S3Xml() {}
 
-  /**
-   * Parses a successful response. S3 can send an error document, such as InternalError, with status
-   * 200.
-   */
+  /** Returns whether an XML document can carry {@code key}. */
+  static boolean canEncode(String key) {
+    return key.chars().allMatch(character -> character >= ' ' && character < 0xfffe);
+  }
+
+  /** Parses a successful response. */
   static XmlElement parseResult(InputStream body, String rootName) throws IOException {
     try {
       XmlElement root = XmlDomParser.parse(new ByteArrayInputStream(body.readAllBytes()));
-      if (root.elementName().equals("Error")) {
-        throw new EmbeddedErrorException(toError(root));
-      }
+
       if (!rootName.equals(root.elementName())) {
         throw new IOException("Expected " + rootName + ", but got " + root.elementName());
       }

@@ -81,12 +81,9 @@ final class StallTimer implements AutoCloseable {
         System.nanoTime() + timeoutNanos * (1 + writtenBytes / SYNCED_BYTES_PER_TIMEOUT);
   }
 
-  /**
-   * Returns a view of a response body that is timed only while it waits for the store. S3 sends
-   * status 200 before it has assembled the {@code writtenBytes} of a multipart upload.
-   */
-  InputStream monitorStream(InputStream body, long writtenBytes) {
-    restartTimeout(writtenBytes);
+  /** Returns a view of a response body that is timed only while it waits for the store. */
+  InputStream monitorStream(InputStream body) {
+    restartTimeout(0);
     return new FilterInputStream(body) {
       private long returnedAtNanos = System.nanoTime();
 

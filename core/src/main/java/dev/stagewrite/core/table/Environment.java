@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.ObjectStores;
 import java.security.SecureRandom;
@@ -23,7 +24,8 @@ public record Environment(
     Sleeper sleeper,
     RandomGenerator random,
     Parallelism parallelism,
-    Catalogs catalogs) {
+    Catalogs catalogs,
+    ExchangeStorage exchange) {
   private static final int REQUEST_CONCURRENCY = 64;
 
   /** Creates an environment without catalogs. */
@@ -33,7 +35,7 @@ public record Environment(
       Sleeper sleeper,
       RandomGenerator random,
       Parallelism parallelism) {
-    this(store, clock, sleeper, random, parallelism, Catalogs.NONE);
+    this(store, clock, sleeper, random, parallelism, Catalogs.NONE, ExchangeStorage.STORE_ONLY);
   }
 
   /** Returns the production environment for the store that the environment variables describe. */
@@ -54,7 +56,12 @@ public record Environment(
 
   /** Returns a copy with other catalogs. */
   public Environment withCatalogs(Catalogs newCatalogs) {
-    return new Environment(store, clock, sleeper, random, parallelism, newCatalogs);
+    return new Environment(store, clock, sleeper, random, parallelism, newCatalogs, exchange);
+  }
+
+  /** Returns a copy for a worker, which may keep single copies of exchange data. */
+  public Environment withExchange(ExchangeStorage newExchange) {
+    return new Environment(store, clock, sleeper, random, parallelism, catalogs, newExchange);
   }
 
   /** Returns a new random UUID in text form. */

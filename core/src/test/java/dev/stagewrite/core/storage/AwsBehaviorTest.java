@@ -15,11 +15,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.core.exception.SdkClientException;
 
 /** The S3 client against a local stub that answers as AWS documents, unlike the bundled store. */
 class AwsBehaviorTest {
@@ -47,6 +50,7 @@ class AwsBehaviorTest {
 
   private volatile BiConsumer<String, PrintStream> responder;
   private volatile boolean readsBodies = true;
+  private volatile boolean providerTimesOutOnce;
   private ServerSocket server;
 
   @BeforeEach
@@ -69,6 +73,9 @@ class AwsBehaviorTest {
             input.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n"));
         requests.add(request);
         Matcher length = CONTENT_LENGTH.matcher(request);
+        if (readsBodies && request.contains("100-continue")) {
+          socket.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(UTF_8));
+        }
         long bodyBytes = readsBodies && length.find() ? Long.parseLong(length.group(1)) : 0;
         if (input.skip(bodyBytes) == bodyBytes) {
           responder.accept(request, new PrintStream(socket.getOutputStream(), true, UTF_8));
@@ -89,8 +96,13 @@ class AwsBehaviorTest {
     return new S3Settings(
         List.of(URI.create("http://127.0.0.1:" + server.getLocalPort())),
         "us-east-1",
-        () ->
-            AwsSessionCredentials.create("key", "secret", "token-" + tokenCount.getAndIncrement()),
+        () -> {
+          int number = tokenCount.getAndIncrement();
+          if (providerTimesOutOnce && number == 0) {
+            throw SdkClientException.create("no answer", new SocketTimeoutException());
+          }
+          return AwsSessionCredentials.create("key", "secret", "token-" + number);
+        },
         null,
         S3Settings.UploadChecksum.CRC32C,
         Duration.ZERO,
@@ -99,8 +111,8 @@ class AwsBehaviorTest {
         1L << 30);
   }
 
-  private S3ObjectStore createStore() {
-    return new S3ObjectStore(createSettings(Duration.ofMinutes(1)));
+  private SdkObjectStore createStore() {
+    return new SdkObjectStore(createSettings(Duration.ofMinutes(1)), SdkOptions.DEFAULT);
   }
 
   @Test
@@ -109,11 +121,11 @@ class AwsBehaviorTest {
     responder =
         (request, output) ->
             output.print(
-                formatResponse(400, "Server: stub", "<Error><Code>ExpiredToken</Code></Error>"));
-    try (S3ObjectStore store = createStore()) {
+                formatResponse(400, "Server: stub", "<Error><Code>InvalidToken</Code></Error>"));
+    try (SdkObjectStore store = createStore()) {
       assertThatThrownBy(
               () -> store.putObject(OBJECT, Payload.of(new byte[32 << 20]), WriteCondition.NONE))
-          .hasMessageContaining("ExpiredToken");
+          .hasMessageContaining("InvalidToken");
     }
   }
 
@@ -132,8 +144,9 @@ class AwsBehaviorTest {
                 " <CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
           }
         };
-    try (S3ObjectStore store =
-        new S3ObjectStore(createSettings(stallTimeout).withMaximumPutBytes(64 << 20))) {
+    try (SdkObjectStore store =
+        new SdkObjectStore(
+            createSettings(stallTimeout).withMaximumPutBytes(64 << 20), SdkOptions.DEFAULT)) {
       Payload payload = Payload.of(Collections.nCopies(128, ByteBuffer.allocate(1 << 20)));
       assertThat(store.putObject(OBJECT, payload, WriteCondition.NONE)).contains("whole");
     }
@@ -165,11 +178,11 @@ class AwsBehaviorTest {
     responder =
         (request, output) ->
             output.print(formatResponse(requests.size() == 1 ? 503 : 200, "ETag: 1", "content"));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThat(store.readObject(Location.of("bucket", "a//../b +%=?#é*~"))).hasSize(7);
     }
     assertThat(requests.get(1))
-        .startsWith("GET /bucket/a//../b%20%2B%25%3D%3F%23%C3%A9%2A~ ")
+        .startsWith("GET /bucket/a/%2F../b%20%2B%25%3D%3F%23%C3%A9%2A~ ")
         .contains("token-1");
   }
 
@@ -187,7 +200,7 @@ class AwsBehaviorTest {
                 requests.size() == 1
                     ? formatError(400, code)
                     : formatResponse(200, "ETag: 1", "a"));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThat(store.readObject(OBJECT)).hasSize(1);
     }
   }
@@ -195,18 +208,17 @@ class AwsBehaviorTest {
   @Test
   void reportsPermanentErrorWithStatus200AndItsRequestId() {
     responder = (request, output) -> output.print(formatError(200, "AccessDenied"));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThatThrownBy(() -> store.deleteObjects(List.of(OBJECT)))
           .hasMessageContainingAll("AccessDenied", "request-7");
     }
     assertThat(requests).hasSize(1);
-    assertThat(requests.get(0)).contains("content-type: application/xml");
   }
 
   @Test
   void doesNotTakeAProxys404ForAMissingObject() {
     responder = (request, output) -> output.print(formatResponse(404, "Server: proxy", "no route"));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThatThrownBy(() -> store.getObject(OBJECT)).hasMessageContaining("HTTP 404");
     }
   }
@@ -220,7 +232,7 @@ class AwsBehaviorTest {
                     200,
                     "ETag: 1\r\nx-amz-checksum-crc32c: Nks/tw==",
                     requests.size() == 1 ? "abd" : "abc"));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThat(store.readObject(OBJECT)).asString(UTF_8).isEqualTo("abc");
     }
     assertThat(requests.get(0)).contains("x-amz-checksum-mode: ENABLED");
@@ -246,8 +258,9 @@ class AwsBehaviorTest {
                   ? formatError(status, code)
                   : formatResponse(200, "ETag: part", result));
         };
-    try (S3ObjectStore store =
-        new S3ObjectStore(createSettings(Duration.ofMinutes(1)).withMaximumPutBytes(1))) {
+    try (SdkObjectStore store =
+        new SdkObjectStore(
+            createSettings(Duration.ofMinutes(1)).withMaximumPutBytes(1), SdkOptions.DEFAULT)) {
       assertThat(store.putObject(OBJECT, Payload.of(new byte[2]), WriteCondition.IF_ABSENT))
           .isEqualTo(Optional.ofNullable(expectedEtag));
     }
@@ -260,10 +273,63 @@ class AwsBehaviorTest {
     responder =
         (request, output) ->
             output.print(formatResponse(301, "x-amz-bucket-region: eu-west-1", ""));
-    try (S3ObjectStore store = createStore()) {
+    try (SdkObjectStore store = createStore()) {
       assertThatThrownBy(() -> store.headObject(OBJECT))
           .hasMessageContaining("set AWS_REGION=eu-west-1");
     }
     assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void repeatsTheKeysOfABulkDeleteThatWereThrottled() {
+    responder =
+        (request, output) ->
+            output.print(
+                formatResponse(
+                    200,
+                    "Server: stub",
+                    requests.size() == 1
+                        ? "<DeleteResult><Error><Key>a</Key><Code>SlowDown</Code></Error><Error><Key>b</Key><Code>AccessDenied</Code></Error></DeleteResult>"
+                        : "<DeleteResult/>"));
+    try (SdkObjectStore store = createStore()) {
+      assertThat(
+              store.deleteObjects(
+                  List.of(Location.of("bucket", "a"), Location.of("bucket", "b"), OBJECT)))
+          .extracting(failure -> failure.location().getKey())
+          .containsExactly("b");
+    }
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void retriesAfterAProviderTimeoutAndAnExpiredToken() {
+    responder =
+        (request, output) ->
+            output.print(
+                request.contains("token-1")
+                    ? formatError(400, "ExpiredToken")
+                    : formatResponse(200, "ETag: 1", "a"));
+    providerTimesOutOnce = true;
+    try (SdkObjectStore store = createStore()) {
+      assertThat(store.readObject(OBJECT)).hasSize(1);
+    }
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void sendsEncryptionAndRequesterPaysHeaders() {
+    responder = (request, output) -> output.print(formatResponse(200, "ETag: 1", ""));
+    SdkOptions options =
+        SdkOptions.fromVariables(
+            Map.of("STAGEWRITE_S3_KMS_KEY_ID", "key-1", "STAGEWRITE_S3_REQUESTER_PAYS", "true"));
+    try (SdkObjectStore store =
+        new SdkObjectStore(createSettings(Duration.ofMinutes(1)), options)) {
+      store.putObject(OBJECT, Payload.of(new byte[1]), WriteCondition.NONE);
+    }
+    assertThat(requests.get(0))
+        .contains(
+            "x-amz-server-side-encryption: aws:kms",
+            "x-amz-server-side-encryption-aws-kms-key-id: key-1",
+            "x-amz-request-payer: requester");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.storage.PlacementHint.Role;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementHintTest {
@@ -30,6 +31,20 @@ class PlacementHintTest {
             "v1 groups=-4 holds=0 leads=0",
             "v1 groups=99999999999 holds=0 leads=0")) {
       assertThat(listRoles(header)).as(header).containsOnly(Role.REPLICA);
+    }
+  }
+
+  @Test
+  void consecutiveOrdinalsCoverEveryGroupOnce() {
+    for (int groupCount = 1; groupCount <= 40; groupCount++) {
+      PlacementHint hint = PlacementHint.parseHeader("v1 groups=" + groupCount + " holds= leads=");
+      for (int group = 0; group < groupCount; group++) {
+        int keyHash = group;
+        assertThat(
+                LongStream.range(-7, groupCount - 7)
+                    .filter(ordinal -> hint.isBalanced(keyHash, ordinal)))
+            .hasSize(1);
+      }
     }
   }
 }

@@ -210,15 +210,6 @@ class UnusualStoreTest {
                                 "secret"))));
   }
 
-  /** Evaluates the SDK's rules only; no request is sent. */
-  @Test
-  void resolvesAwsEndpoints() {
-    assertThat(S3Transport.resolveAwsEndpoint("plain", "eu-west-1"))
-        .hasToString("https://plain.s3.eu-west-1.amazonaws.com");
-    assertThat(S3Transport.resolveAwsEndpoint("with.dot", "eu-west-1"))
-        .hasToString("https://s3.eu-west-1.amazonaws.com/with.dot");
-  }
-
   @Test
   void retriesThrottlingWithStatus400() {
     Iterator<String> responses =
@@ -245,9 +236,9 @@ class UnusualStoreTest {
   void trustsPublicAuthoritiesForAwsOnly() {
     variables.put("STAGEWRITE_TLS_CA", "cluster.pem");
     S3Settings settings = S3Settings.fromVariables(variables);
-    for (String region : List.of("us-east-1", "cn-north-1")) {
-      assertThat(settings.findTrustedCertificates(S3Transport.resolveAwsEndpoint("plain", region)))
-          .isNull();
+    for (String host :
+        List.of("s3-fips.us-east-1.amazonaws.com", "s3.cn-north-1.amazonaws.com.cn")) {
+      assertThat(settings.findTrustedCertificates(URI.create("https://" + host))).isNull();
     }
     for (String host :
         List.of(
@@ -258,15 +249,32 @@ class UnusualStoreTest {
       assertThat(settings.findTrustedCertificates(URI.create("https://" + host)))
           .hasToString("cluster.pem");
     }
-    assertFailure(
-        ErrorCode.INVALID_INPUT,
-        "AWS_REGION",
-        () -> S3Transport.resolveAwsEndpoint("plain", "eu west"));
   }
 
   /** Loads the class by which the SDK's chain detects the module; no request is sent. */
   @Test
   void includesTheModuleForWebIdentities() {
     assertThat(WebIdentityCredentialsUtils.factory()).isNotNull();
+  }
+
+  @Test
+  void sendsVirtualHostedRequestsThroughAProxy() {
+    responder = exchange -> "200 " + exchange.getRequestURI();
+    String port = Integer.toString(server.getAddress().getPort());
+    variables.putAll(
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://store.localhost:" + port,
+            "STAGEWRITE_S3_PATH_STYLE",
+            "false"));
+    Map<String, String> properties = Map.of("http.proxyHost", "127.0.0.1", "http.proxyPort", port);
+    properties.forEach(System::setProperty);
+    try {
+      assertThat(createStore().readObject(OBJECT))
+          .asString(UTF_8)
+          .isEqualTo("http://bucket.store.localhost:" + port + "/table/object");
+    } finally {
+      properties.keySet().forEach(System::clearProperty);
+    }
   }
 }

@@ -143,7 +143,7 @@ public final class ExchangeFetcher {
                               objects
                                   .get(position)
                                   .readSegments(
-                                      environment.store(),
+                                      job.getTable(),
                                       (offset, data) ->
                                           sink.write(offsets[position] + offset, data));
                             } catch (StagewriteException e) {

@@ -3,8 +3,8 @@ package dev.stagewrite.query.exchange;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.Table;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -22,21 +22,24 @@ record ObjectRange(int batchIndex, Location location, List<Segment> segments) {
    *
    * @throws StagewriteException CORRUPT_DATA if a segment does not have its recorded checksum
    */
-  void readSegments(ObjectStore store, RangeSink sink) {
+  void readSegments(Table table, RangeSink sink) {
     long start = segments.get(0).offset();
     Verifier verifier = new Verifier();
-    store.readRange(
-        location,
-        null,
-        start,
-        sumSizeBytes(),
-        (position, data) -> {
-          // A retry delivers bytes again, which must not replace the verified ones.
-          long repeatedBytes = Math.min(data.remaining(), verifier.nextOffset - position);
-          data.position(data.position() + (int) repeatedBytes);
-          verifier.addBytes(data.duplicate());
-          sink.write(position + repeatedBytes - start, data);
-        });
+    table
+        .getEnvironment()
+        .exchange()
+        .readRange(
+            table.getStore(),
+            location,
+            start,
+            sumSizeBytes(),
+            (position, data) -> {
+              // A retry delivers bytes again, which must not replace the verified ones.
+              long repeatedBytes = Math.min(data.remaining(), verifier.nextOffset - position);
+              data.position(data.position() + (int) repeatedBytes);
+              verifier.addBytes(data.duplicate());
+              sink.write(position + repeatedBytes - start, data);
+            });
     if (verifier.validCount < segments.size()) {
       throw StagewriteException.of(
           ErrorCode.CORRUPT_DATA,

@@ -153,7 +153,7 @@ public final class ParquetExchange {
 
   private void fetchSegment(ObjectRange range, Path path) {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      range.readSegments(job.getTable().getStore(), RangeSink.of(channel));
+      range.readSegments(job.getTable(), RangeSink.of(channel));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -17,6 +17,7 @@ import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +82,14 @@ final class ExchangeUpload implements BatchSink {
   public void uploadFiles() {
     ExchangeFile current = requireNonNull(file);
     if (current.rowCount() > 0) {
+      FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
+      // A replacement is replicated, so that no batch is recomputed twice.
+      boolean allowsSingleCopy =
+          task.lostRecord() == null && task.getStage().reproducibility() != Reproducibility.NONE;
       location =
-          attempt
-              .writeFile(current.payload(), FileMetrics.ofRowCount(current.rowCount()))
+          (allowsSingleCopy
+                  ? attempt.writeReproducibleFile(current.payload(), metrics)
+                  : attempt.writeFile(current.payload(), metrics))
               .location();
     }
   }

@@ -52,6 +52,11 @@ class PlacementTest {
         nodes
             .getEndpoints()
             .forEach(unused -> store.getListingStaleness(Location.of("warehouse", "")));
+        assertThat(listLocationsOfGroup(1))
+            .allMatch(
+                location ->
+                    store.isBalancedLocation(location, 3)
+                        && !store.isBalancedLocation(location, 4));
         byte[] content = new byte[200_000];
         for (Location location : listLocationsOfGroup(1)) {
           store.putObject(location, Payload.of(content), WriteCondition.NONE);

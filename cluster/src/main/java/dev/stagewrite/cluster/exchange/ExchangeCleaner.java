@@ -1,0 +1,143 @@
+package dev.stagewrite.cluster.exchange;
+
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.WorkerAddress;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StageLayout;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the files of stages that were released, restarted or whose job has ended. It learns that
+ * from the store, so it needs no coordinator. It also suspends the use of the disk when a reader
+ * reports that this worker is unreachable.
+ */
+public final class ExchangeCleaner implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeCleaner.class);
+  private static final long TICK_MILLIS = 1000;
+
+  /** The interval between two checks of a stage grows to this, which bounds the store's load. */
+  private static final int MAXIMUM_INTERVAL_TICKS = 20;
+
+  private static final int MINIMUM_SUSPENSION_TICKS = 300;
+  private static final int MAXIMUM_SUSPENSION_TICKS = 86_400;
+
+  private static final class Schedule {
+    long dueTick;
+    int intervalTicks;
+    boolean hasSuspended;
+  }
+
+  private final Environment environment;
+  private final ExchangeDirectory directory;
+  private final WorkerAddress address;
+  private final Map<ExchangeDirectory.Owner, Schedule> schedules = new HashMap<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-exchange-cleaner"));
+  private long tick;
+  private long resumptionTick = -1;
+  private int suspensionTicks = MINIMUM_SUSPENSION_TICKS;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task handles its failures.
+  ExchangeCleaner(Environment environment, ExchangeDirectory directory, WorkerAddress address) {
+    this.environment = environment;
+    this.directory = directory;
+    this.address = address;
+    executor.scheduleWithFixedDelay(
+        this::checkStages, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Tells the workers to delete their files of a stage that was released (rule 15). */
+  public static void markReleased(Job job, int stageIndex) {
+    job.getTable()
+        .getStore()
+        .putObject(
+            getReleaseMarker(job.getStageLayout(stageIndex)),
+            Payload.of(new byte[0]).withReserveAccess(),
+            WriteCondition.NONE);
+  }
+
+  private static Location getReleaseMarker(StageLayout layout) {
+    return layout.getExchangeIndex("released");
+  }
+
+  private void checkStages() {
+    try {
+      if (++tick == resumptionTick) {
+        directory.setSuspended(false);
+      }
+      for (Map.Entry<ExchangeDirectory.Owner, Path> stage : directory.listStages().entrySet()) {
+        Schedule schedule = schedules.computeIfAbsent(stage.getKey(), owner -> new Schedule());
+        if (tick >= schedule.dueTick) {
+          schedule.intervalTicks = Math.min(MAXIMUM_INTERVAL_TICKS, schedule.intervalTicks + 1);
+          schedule.dueTick = tick + schedule.intervalTicks;
+          checkStage(stage.getKey(), stage.getValue(), schedule);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("Cannot check the exchange data in {}: {}", directory.root(), e.toString());
+    }
+  }
+
+  private void checkStage(ExchangeDirectory.Owner owner, Path path, Schedule schedule)
+      throws IOException {
+    Table table = Table.at(environment, owner.table());
+    StageLayout layout =
+        new StageLayout(
+            table.getLayout(), owner.jobId(), owner.stageIndex(), owner.generation(), false);
+    boolean isCurrent =
+        new JobStateMachine(table, owner.jobId())
+            .findState()
+            .map(JobStateMachine.Observation::state)
+            .filter(
+                state ->
+                    state.status() == JobState.Status.OPEN
+                        || state.status() == JobState.Status.COMMITTING)
+            .filter(
+                state ->
+                    owner.stageIndex() < state.generations().size()
+                        && state.getGeneration(owner.stageIndex()) == owner.generation())
+            .isPresent();
+    if (!isCurrent || table.getStore().headObject(getReleaseMarker(layout)).isPresent()) {
+      ScratchDirectory.deleteRecursively(path);
+      schedules.remove(owner);
+    } else if (!schedule.hasSuspended
+        && table
+            .getStore()
+            .headObject(ExchangeStorage.getUnreachableMarker(layout.getExchangePrefix(), address))
+            .isPresent()) {
+      LOGGER.warn(
+          "Another worker cannot reach {}:{}, so exchange data goes to the store for {} s; check --advertised-host and --exchange-port",
+          address.host(),
+          address.port(),
+          suspensionTicks * TICK_MILLIS / 1000);
+      directory.setSuspended(true);
+      schedule.hasSuspended = true;
+      resumptionTick = tick + suspensionTicks;
+      suspensionTicks = Math.min(MAXIMUM_SUSPENSION_TICKS, 2 * suspensionTicks);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.stagewrite.cluster.exchange;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.cluster.http.HttpListener;
+import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
+import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.core.exchange.ExchangeSettings;
+import dev.stagewrite.core.exchange.ExchangeSignature;
+import dev.stagewrite.core.exchange.WorkerAddress;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.File;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Owns a worker's exchange directory and serves ranges of its files to other workers. It has its
+ * own event loops, so a slow disk delays no heartbeat, and it outlives the worker's engine
+ * processes.
+ */
+public final class ExchangeServer implements AutoCloseable {
+  private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
+  private static final int EVENT_LOOP_COUNT = 4;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  private final ServerSettings settings;
+  private final ScratchDirectory scratch;
+  private final ExchangeDirectory directory;
+  private final Vertx vertx;
+  private final WorkerAddress address;
+  private final ExchangeCleaner cleaner;
+
+  /**
+   * Returns once the port is bound.
+   *
+   * @param advertisedHost the name or address at which other workers reach this one
+   */
+  public ExchangeServer(
+      Environment environment, ServerSettings settings, String advertisedHost, Path scratchRoot) {
+    this.settings = settings;
+    scratch = new ScratchDirectory(scratchRoot);
+    directory = new ExchangeDirectory(scratch.getPath());
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(EVENT_LOOP_COUNT)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    try {
+      address =
+          new WorkerAddress(
+              settings.certificate() != null,
+              advertisedHost,
+              bindPort(),
+              Integer.toHexString(environment.random().nextInt()));
+    } catch (RuntimeException e) {
+      vertx.close().await();
+      scratch.close();
+      throw e;
+    }
+    cleaner = new ExchangeCleaner(environment, directory, address);
+  }
+
+  /** Returns what a process of this worker needs to store its exchange data in {@code mode}. */
+  public ExchangeSettings toSettings(ExchangeMode mode) {
+    return new ExchangeSettings(mode, directory.root().toString(), address);
+  }
+
+  private int bindPort() {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+    return HttpListener.bindPort(vertx, settings, options, EVENT_LOOP_COUNT, this::serveRequest);
+  }
+
+  private void serveRequest(HttpServerRequest request) {
+    String path = String.valueOf(request.path());
+    Matcher range = RANGE.matcher(String.valueOf(request.getHeader("Range")));
+    File file = directory.resolveFile(path).map(Path::toFile).orElse(null);
+    HttpServerResponse response = request.response();
+    if (!MessageDigest.isEqual(
+        ExchangeSignature.signPath(settings.token(), path).getBytes(UTF_8),
+        String.valueOf(request.getHeader("Authorization")).getBytes(UTF_8))) {
+      response.setStatusCode(403).end();
+    } else if (file == null || !range.matches()) {
+      response.setStatusCode(400).end();
+    } else {
+      long first = Long.parseLong(range.group(1));
+      long last = Long.parseLong(range.group(2));
+      // The length of a missing file is 0.
+      if (first > last || last >= file.length()) {
+        response.setStatusCode(404).end();
+      } else {
+        response
+            .setStatusCode(206)
+            .sendFile(file.getPath(), first, last - first + 1)
+            .onFailure(failure -> request.connection().close());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    cleaner.close();
+    vertx.close().await();
+    scratch.close();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.stagewrite.core.exchange;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The exchange objects on a worker's disk, in one directory for each generation of a stage. Several
+ * processes may use it at once. Nothing is synced, because no file outlives the worker.
+ */
+public record ExchangeDirectory(Path root) {
+  private static final String OWNER_FILE = "stage.json";
+  private static final int HASH_BYTES = 16;
+  private static final Pattern FILE_PATH = Pattern.compile("/[0-9a-f]{32}/[0-9a-f]{32}");
+
+  /** A tenth of the disk, up to this size, stays free for spilling. */
+  private static final long MAXIMUM_RESERVED_BYTES = 16L << 30;
+
+  /** The generation of a stage to which the files of one directory belong. */
+  public record Owner(Location table, String jobId, int stageIndex, long generation) {}
+
+  /** Returns the path of an object below the root, which is also the path of its URL. */
+  static String formatFilePath(Location location) {
+    return "/" + computeHash(getStagePrefix(location).uri()) + "/" + computeHash(location.uri());
+  }
+
+  /** A key consists of the prefix of its stage, a hash and a name. */
+  static Location getStagePrefix(Location location) {
+    String uri = location.uri();
+    return new Location(uri.substring(0, uri.lastIndexOf('/', uri.lastIndexOf('/') - 1)));
+  }
+
+  private static String computeHash(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)), 0, HASH_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Returns the file of a URL's path, or empty if the path can name no object. */
+  public Optional<Path> resolveFile(String path) {
+    return FILE_PATH.matcher(path).matches()
+        ? Optional.of(root.resolve(path.substring(1)))
+        : Optional.empty();
+  }
+
+  Path getFile(Location location) {
+    return resolveFile(formatFilePath(location)).orElseThrow();
+  }
+
+  /** Writes an object, or throws if the disk is nearly full or writes are suspended. */
+  void writeFile(Owner owner, Location location, Payload payload) throws IOException {
+    File disk = root.toFile();
+    if (Files.exists(getSuspensionFile())) {
+      throw new IOException("other workers cannot reach this one");
+    }
+    if (disk.getUsableSpace() - payload.getSizeBytes()
+        < Math.min(MAXIMUM_RESERVED_BYTES, disk.getTotalSpace() / 10)) {
+      throw new IOException("the disk of " + root + " is nearly full");
+    }
+    Path file = getFile(location);
+    Path ownerFile = file.resolveSibling(OWNER_FILE);
+    try {
+      if (!Files.exists(ownerFile)) {
+        Files.createDirectories(requireNonNull(file.getParent()));
+        Files.move(
+            Files.write(file, Json.encodeValue(owner)), ownerFile, StandardCopyOption.ATOMIC_MOVE);
+      }
+      try (FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        payload.writeTo(channel);
+      }
+    } catch (IOException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  /** Makes every process of the worker use the store, or its disk again. */
+  public void setSuspended(boolean isSuspended) throws IOException {
+    if (isSuspended) {
+      Files.write(getSuspensionFile(), new byte[0]);
+    } else {
+      Files.deleteIfExists(getSuspensionFile());
+    }
+  }
+
+  private Path getSuspensionFile() {
+    return root.resolve("suspended");
+  }
+
+  /** Returns the directory of each stage that has files here. */
+  public Map<Owner, Path> listStages() throws IOException {
+    Map<Owner, Path> stages = new HashMap<>();
+    try (Stream<Path> directories = Files.list(root)) {
+      for (Path directory : directories.toList()) {
+        if (Files.exists(directory.resolve(OWNER_FILE))) {
+          stages.put(
+              Json.MAPPER.readValue(directory.resolve(OWNER_FILE).toFile(), Owner.class),
+              directory);
+        }
+      }
+    }
+    return stages;
+  }
+}
