@@ -27,7 +27,7 @@ final class PartitionOverwriteRules {
     for (PartitionField field : spec.fields()) {
       if (field.transform().toString().startsWith("bucket")) {
         throw StagewriteException.ofInvalidInput(
-            "Mode overwrite-partitions cannot write a table that is partitioned by %s: a bucket that receives no new row would keep its old rows. Use mode overwrite",
+            "Mode overwrite-partitions cannot write a table that is partitioned by %s: a bucket that receives no new row would keep its old rows. Use mode overwrite, with --where to replace only some rows, or mode upsert",
             describeField(spec, field));
       }
     }
@@ -46,7 +46,7 @@ final class PartitionOverwriteRules {
           && Set.<Type>of(Types.TimestampType.withZone(), Types.TimestampNanoType.withZone())
               .contains(spec.schema().findType(field.sourceId()))) {
         throw StagewriteException.ofInvalidInput(
-            "Mode overwrite-partitions cannot run in time zone %s: the partitions of %s are in UTC, so it would delete rows of the adjacent local %s. Run the job in UTC, or partition by a DATE column that holds the local date",
+            "Mode overwrite-partitions cannot run in time zone %s: the partitions of %s are in UTC, so it would delete rows of the adjacent local %s. Use mode overwrite with --where, run the job in UTC, or partition by a DATE column that holds the local date",
             zone, describeField(spec, field), field.transform());
       }
     }
