@@ -67,6 +67,13 @@ public final class QueryOptions {
   private List<String> partitionBy = new ArrayList<>();
 
   @Option(
+      names = "--sort-by",
+      paramLabel = "COLUMNS",
+      description =
+          "Comma-separated: COLUMN [DESC] [NULLS FIRST]. Sorts rows across the files of each partition. Later jobs keep the order; '' removes it.")
+  private List<String> sortBy = new ArrayList<>();
+
+  @Option(
       names = "--job-id",
       paramLabel = "ID",
       description =
@@ -140,6 +147,7 @@ public final class QueryOptions {
         .withSplitInput(splitInput)
         .withBroadcastLimitBytes(broadcastLimit == null ? null : Units.parseSize(broadcastLimit))
         .withTimeZone(timeZone)
+        .withSortBy(sortBy.isEmpty() ? null : String.join(",", sortBy))
         .withChecks(checks)
         .withProperties(properties)
         .withTargetFileSizeBytes(
@@ -174,6 +182,7 @@ public final class QueryOptions {
             .anyMatch(Objects::nonNull)
         || !inputs.isEmpty()
         || !checks.isEmpty()
+        || !sortBy.isEmpty()
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);
   }
 

@@ -142,7 +142,7 @@ public record InputFile(
     return byteRange == null ? sizeBytes : byteRange.length();
   }
 
-  boolean selectsRowGroup(int index, long offset) {
+  public boolean selectsRowGroup(int index, long offset) {
     return (byteRange == null || byteRange.contains(offset))
         && (rowGroupRange == null || rowGroupRange.contains(index));
   }

@@ -63,7 +63,8 @@ public record ValueRange(
         true);
   }
 
-  static int compareBounds(Object left, Object right) {
+  /** Compares two bounds of one column. */
+  public static int compareBounds(Object left, Object right) {
     return left instanceof BigDecimal number
         ? number.compareTo((BigDecimal) right)
         : Arrays.compareUnsigned((byte[]) left, (byte[]) right);

@@ -44,7 +44,7 @@ final class GraphPlanner {
    * Returns the graph. Unless {@code isAdaptive}, it has at most one barrier where that is
    * possible.
    */
-  PlannedGraph planGraph(boolean isAdaptive) {
+  PlannedGraph planGraph(boolean isAdaptive, FileLayout layout) {
     String sql = context.statement().sql();
 
     String reason;
@@ -59,16 +59,22 @@ final class GraphPlanner {
               ? Optional.of(preferred)
               : findOneBarrierPlan(relation);
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
-        return convertFailure(
-            () ->
-                new StageGraphBuilder(context)
-                    .buildGraph(subplan.orElse(preferred), relation, columns));
+        Subplan chosen = subplan.orElse(preferred);
+        PlannedGraph graph =
+            convertFailure(
+                () -> new StageGraphBuilder(context).buildGraph(chosen, relation, columns));
+        ResultRows rows =
+            new ResultRows(columns, sql, relation.mapOperator(unused -> chosen.root()));
+        return new LayoutPlanner(context, settings.sizing(), layout, graph, rows)
+            .planLayout(isAdaptive);
       }
       reason = "it needs several barriers, which --adaptive allows";
     } catch (UnsupportedPlanException e) {
       reason = String.valueOf(e.getMessage());
     }
-    return planUndivided(reason);
+    ResultRows rows = new ResultRows(context.engine().describeQuery(sql), sql, null);
+    return new LayoutPlanner(context, settings.sizing(), layout, planUndivided(reason), rows)
+        .planLayout(isAdaptive);
   }
 
   /** The query has been bound, so a failure of {@code step} is a limit of DuckDB's SQL export. */

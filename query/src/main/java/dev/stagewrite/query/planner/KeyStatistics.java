@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 
@@ -98,6 +99,30 @@ final class KeyStatistics {
               range.mayHaveNull()));
     }
     return Optional.of(rowGroups);
+  }
+
+  /** Returns the range of a column in the row groups that {@code file} selects. */
+  static ValueRange readRange(
+      Environment environment, PinnedInput input, InputFile file, String column) {
+    ValueRange unknown = new ValueRange(null, null, true, true);
+    if (file.attachmentName() != null) {
+      return unknown;
+    }
+    ParquetFooter footer =
+        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
+    List<RowGroup> rowGroups = footer.getMetadata().getRow_groups();
+    return footer.getFields().stream()
+        .filter(field -> hasName(input, field.node(), column))
+        .flatMap(
+            field ->
+                IntStream.range(0, rowGroups.size())
+                    .filter(
+                        index ->
+                            file.selectsRowGroup(
+                                index, ParquetFooter.getOffset(rowGroups.get(index))))
+                    .mapToObj(index -> ValueRange.of(field, rowGroups.get(index))))
+        .reduce(ValueRange::mergeWith)
+        .orElse(unknown);
   }
 
   private static boolean hasName(PinnedInput input, FieldNode field, String column) {

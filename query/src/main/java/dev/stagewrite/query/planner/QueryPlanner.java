@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.SortOrderAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
@@ -47,7 +48,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.types.Types;
 
 /** Pins a query's inputs, and defines the job that runs its graph of query stages. Thread-safe. */
@@ -158,8 +161,15 @@ public final class QueryPlanner {
     request
         .checks()
         .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
+    PartitionSpec spec = table.parseSpec();
+    String sortBy = request.sortBy();
+    SortOrder sortOrder =
+        sortBy == null
+            ? SortOrderAssigner.inheritOrder(spec.schema(), head)
+            : SortOrderAssigner.parseOrder(spec.schema(), sortBy);
     StageGraph graph =
         planStages(
+            new FileLayout(spec, sortOrder, request.targetFileSizeBytes()),
             request,
             original.sql(),
             session,
@@ -167,7 +177,7 @@ public final class QueryPlanner {
             query);
     return new JobDefinition(
         request.mode(),
-        table,
+        sortBy == null ? table : table.withSortOrder(sortOrder),
         sources.values().stream().anyMatch(source -> source.isTable(request.table())),
         true,
         graph.stages(),
@@ -208,6 +218,7 @@ public final class QueryPlanner {
   }
 
   private StageGraph planStages(
+      FileLayout layout,
       QueryRequest request,
       String sql,
       Session session,
@@ -217,7 +228,7 @@ public final class QueryPlanner {
     PlannerSettings settings =
         new PlannerSettings(
             createSizing(request), singleBatchLimitBytes, request.splitInput(), null);
-    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(isAdaptive);
+    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(isAdaptive, layout);
 
     QueryPlan plan =
         new QueryPlan(

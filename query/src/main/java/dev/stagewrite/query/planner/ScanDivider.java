@@ -50,6 +50,10 @@ final class ScanDivider {
     this.sizing = sizing;
   }
 
+  Environment getEnvironment() {
+    return environment;
+  }
+
   /** Returns the number of batches of the usual size in {@code scan}. */
   int countBatches(Source.InputScan scan) {
     List<InputFile> files = scan.input().files();

@@ -1,0 +1,152 @@
+package dev.stagewrite.query.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.query.adaptive.ExchangeSizer;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StagePlan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Combines consecutive scan batches of a large job, so that each writes enough. */
+record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescription> batches) {
+  /** Bounds a batch's scratch space, and the work that a replay repeats. */
+  private static final long MAXIMUM_BATCH_BYTES = 8 * BatchSizer.LARGE_BATCH_BYTES;
+
+  /** With fewer batches for each slot, one replay would lengthen the job by over a quarter. */
+  private static final int MINIMUM_ROUND_COUNT = 4;
+
+  private static final int MAXIMUM_PRODUCER_COUNT = 9_600;
+
+  /** Returns batches that each write about one file, unless the user chose a batch size. */
+  List<BatchDescription> combineForFileSize(long fileSizeBytes) {
+    return combineBatches(chooseBatchBytes(fileSizeBytes));
+  }
+
+  /** Returns batches that are few enough for each consumer to read from all of them. */
+  List<BatchDescription> combineForExchange() {
+    return combineBatches(
+        Math.max(
+            (double) sumInputBytes() / MAXIMUM_PRODUCER_COUNT,
+            chooseBatchBytes(
+                ExchangeSizer.chooseProducerOutputBytes(stage.estimatedOutputBytes()))));
+  }
+
+  /** Returns whether even batches of the maximum size would write less than half a file. */
+  boolean isTooSelective(long fileSizeBytes) {
+    return sizing.batchSizeBytes() == null
+        && stage.estimatedOutputBytes() >= fileSizeBytes
+        && estimateInputBytes(fileSizeBytes / 2) > MAXIMUM_BATCH_BYTES;
+  }
+
+  private double chooseBatchBytes(long outputBytes) {
+    return sizing.batchSizeBytes() != null
+        ? 0
+        : Math.min(
+            estimateInputBytes(outputBytes),
+            (double)
+                Math.min(
+                    MAXIMUM_BATCH_BYTES,
+                    sumInputBytes() / MINIMUM_ROUND_COUNT / sizing.slotCount()));
+  }
+
+  private double estimateInputBytes(long outputBytes) {
+    return (double) outputBytes * sumInputBytes() / Math.max(1, stage.estimatedOutputBytes());
+  }
+
+  private long sumInputBytes() {
+    return batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum();
+  }
+
+  private List<BatchDescription> combineBatches(double goalBytes) {
+    if (goalBytes
+        < 1.5
+            * batches.stream()
+                .mapToLong(BatchDescription::sumSizeBytes)
+                .max()
+                .orElse(Long.MAX_VALUE)) {
+      return batches;
+    }
+    List<BatchDescription> combined = new ArrayList<>();
+    int start = 0;
+    long sizeBytes = 0;
+    for (int end = 1; end <= batches.size(); end++) {
+      sizeBytes += batches.get(end - 1).sumSizeBytes();
+      if (end == batches.size()
+          || !canCombine(batches.get(end - 1), batches.get(end))
+          || sizeBytes + batches.get(end).sumSizeBytes() / 2.0 > goalBytes) {
+        combined.add(
+            end - start == 1 ? batches.get(start) : mergeBatches(batches.subList(start, end)));
+        start = end;
+        sizeBytes = 0;
+      }
+    }
+    return combined;
+  }
+
+  /** The files of merged key ranges are no longer in input order. */
+  private boolean canCombine(BatchDescription first, BatchDescription second) {
+    return first.splits().keySet().equals(second.splits().keySet())
+        && !(stage.isOrderSensitive()
+            && first.splits().values().stream().anyMatch(split -> split.keyRange() != null));
+  }
+
+  private static BatchDescription mergeBatches(List<BatchDescription> group) {
+    Map<String, BatchInput> splits = new TreeMap<>();
+    for (String view : group.get(0).splits().keySet()) {
+      List<BatchInput> inputs =
+          group.stream().map(batch -> requireNonNull(batch.splits().get(view))).toList();
+      List<InputFile> files = inputs.stream().flatMap(input -> input.files().stream()).toList();
+      KeyRange first = inputs.get(0).keyRange();
+      KeyRange last = inputs.get(inputs.size() - 1).keyRange();
+      splits.put(
+          view,
+          first == null || last == null
+              ? BatchInput.of(files)
+              : new BatchInput(
+                  mergeParts(files),
+                  new KeyRange(first.column(), first.lowerBound(), last.upperBound())));
+    }
+    return new BatchDescription(splits);
+  }
+
+  /** Adjacent key ranges share row groups, which the merged range must read once. */
+  private static List<InputFile> mergeParts(List<InputFile> files) {
+    return files.stream()
+        .collect(
+            Collectors.groupingBy(InputFile::location, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            parts -> {
+              InputFile.Range bytes = coverRanges(parts, InputFile::byteRange);
+              InputFile.Range rowGroups = coverRanges(parts, InputFile::rowGroupRange);
+              return parts
+                  .get(0)
+                  .withByteRange(bytes.start(), bytes.length())
+                  .withRowGroups((int) rowGroups.start(), (int) rowGroups.length());
+            })
+        .toList();
+  }
+
+  private static InputFile.Range coverRanges(
+      List<InputFile> parts, Function<InputFile, InputFile.@Nullable Range> getter) {
+    List<InputFile.Range> ranges =
+        parts.stream().map(part -> requireNonNull(getter.apply(part))).toList();
+    long start = ranges.stream().mapToLong(InputFile.Range::start).min().orElseThrow();
+    return new InputFile.Range(
+        start,
+        ranges.stream().mapToLong(range -> range.start() + range.length()).max().orElseThrow()
+            - start);
+  }
+}

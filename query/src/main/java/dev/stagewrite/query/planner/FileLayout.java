@@ -1,0 +1,80 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.query.engine.BucketFunctions;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.relation.SortKey;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SortDirection;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/**
+ * How a job's rows are to be arranged in files. Each {@code columnSql} maps the name of a table
+ * column to its SQL.
+ */
+record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBytes) {
+  static boolean isBucket(PartitionField field) {
+    return field.transform().toString().startsWith("bucket");
+  }
+
+  /** Returns an expression that is equal in exactly the rows with one value of {@code field}. */
+  String formatPartitionKey(PartitionField field, UnaryOperator<String> columnSql) {
+    String value = formatField(field.sourceId(), columnSql);
+    Type type = spec.schema().findType(field.sourceId());
+    String[] transform = field.transform().toString().split("[\\[\\]]", -1);
+    return switch (transform[0]) {
+      case "year", "month", "day", "hour" ->
+          "date_trunc('%s', make_timestamp(epoch_us(%s)))".formatted(transform[0], value);
+      case "bucket" -> BucketFunctions.formatBucket(value, type, Integer.parseInt(transform[1]));
+      case "truncate" -> formatTruncation(value, type, Integer.parseInt(transform[1]));
+      case "void" -> "0";
+      default -> value;
+    };
+  }
+
+  private static String formatTruncation(String value, Type type, int width) {
+    if (type.typeId() == Type.TypeID.STRING || type.typeId() == Type.TypeID.BINARY) {
+      return "(%s)[1:%s]".formatted(value, width);
+    }
+    String number =
+        type instanceof Types.DecimalType
+            ? "replace(TRY_CAST(%s AS %s)::VARCHAR, '.', '')::HUGEINT".formatted(value, type)
+            : "TRY_CAST(" + value + " AS BIGINT)";
+    return "(%1$s // %2$s - (%1$s %% %2$s < 0)::INTEGER)".formatted(number, width);
+  }
+
+  /** Returns the terms of the sort order. Strings compare bytewise, whatever their SQL type. */
+  List<SortKey> formatSortKeys(UnaryOperator<String> columnSql) {
+    return sortOrder.fields().stream()
+        .map(
+            field -> {
+              String value = formatField(field.sourceId(), columnSql);
+              return new SortKey(
+                  spec.schema().findType(field.sourceId()).typeId() == Type.TypeID.STRING
+                      ? "encode(" + value + "::VARCHAR)"
+                      : value,
+                  field.direction() == SortDirection.DESC,
+                  field.nullOrder() == NullOrder.NULLS_FIRST);
+            })
+        .toList();
+  }
+
+  /** Returns the SQL of a column or a field of a struct. */
+  String formatField(int fieldId, UnaryOperator<String> columnSql) {
+    String name = spec.schema().findField(fieldId).name();
+    Integer parentId = TypeUtil.indexParents(spec.schema().asStruct()).get(fieldId);
+    return parentId == null
+        ? columnSql.apply(name)
+        : "struct_extract("
+            + formatField(parentId, columnSql)
+            + ", "
+            + Sql.quoteLiteral(name)
+            + ")";
+  }
+}

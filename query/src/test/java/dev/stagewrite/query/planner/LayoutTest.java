@@ -1,0 +1,262 @@
+package dev.stagewrite.query.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.KeyRange;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The input has 12 files, each with half a day of rows and with every value of {@code k}. */
+class LayoutTest {
+  private static final int FILE_COUNT = 12;
+  private static QueryFixture fixture;
+
+  @BeforeAll
+  static void createInput(@TempDir Path directory) throws SQLException {
+    fixture = new QueryFixture(directory);
+    fixture.executeSql(
+        """
+        CREATE TABLE e AS SELECT v, (hash(v) % 1000)::BIGINT - 500 AS k, 'depot ' || v % 9 AS depot, md5(v::VARCHAR) AS text,
+          TIMESTAMPTZ '1969-12-30 00:00:00+00' + to_seconds(v * 18) AS t, v // 7200 AS part
+        FROM range(28800) r(v)""");
+    for (int index = 0; index < FILE_COUNT; index++) {
+      fixture.addFile(
+          "e",
+          "part=%d/%02d.parquet".formatted(index / 3, index),
+          "SELECT * EXCLUDE (part) FROM e WHERE v // 2400 = " + index);
+    }
+  }
+
+  @AfterAll
+  static void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      FROM e | day(t) | 1
+      FROM e | hour(t) | 1
+      FROM e | part | 1
+      SELECT v, strftime(t, '%Y-%m-%d') AS p FROM e | p | 1
+      SELECT v, t::DATE AS p, 'fixed' AS q FROM e | p,q | 1
+      SELECT t FROM e WHERE k < 0 UNION ALL SELECT t FROM e WHERE k > 9 | day(t) | 1
+      SELECT depot, count(*) AS n FROM e GROUP BY depot | depot | 2
+      FROM e | depot | 2
+      FROM e | day(t),truncate(7, depot) | 2
+      FROM e | truncate(100, k) | 2
+      FROM e | bucket(5, v),bucket(2, text) | 2
+      SELECT v % 16 AS p, NULL AS n, [] AS l FROM e | p | 2
+      SELECT {'a': k * 0.01} AS s FROM e | truncate(250, s.a) | 2
+      SELECT k * 0.01 AS d, text::UUID AS u, text::BLOB AS b, t FROM e | bucket(2,d),bucket(2,u),bucket(2,b),bucket(2,t) | 2
+      """)
+  void exchangesRowsOnlyIfTheInputDoesNotFollowThePartitioning(
+      String sql, String partitionBy, int expectedStageCount) {
+    QueryRequest request = fixture.createRequest(sql).withPartitionBy(List.of(partitionBy));
+    assertThat(runJob(request).stages()).hasSize(expectedStageCount);
+    List<DataFile> files = listFiles(request.table());
+    int partitionCount = groupByPartition(files).size();
+    assertThat(files)
+        .hasSizeBetween(
+            2, expectedStageCount == 2 ? partitionCount : 2 * (FILE_COUNT + partitionCount));
+  }
+
+  @Test
+  void dividesALargePartitionAmongBatches() {
+    QueryRequest request =
+        fixture
+            .createRequest("SELECT text, greatest(k, 490) AS p FROM e")
+            .withPartitionBy(List.of("p"))
+            .withTargetFileSizeBytes(80_000);
+    runJob(request);
+    List<DataFile> files =
+        listFiles(request.table()).stream()
+            .filter(file -> file.partition().get(0, Long.class) == 490)
+            .toList();
+    assertThat(
+            files.stream()
+                .map(file -> Location.parse(file.location()).getName().replaceFirst("-.*", ""))
+                .distinct())
+        .hasSizeGreaterThan(2);
+    assertThat(files).allSatisfy(file -> assertThat(file.fileSizeInBytes()).isGreaterThan(40_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      FROM e | k |
+      FROM e | K desc nulls first, text |
+      FROM e | k | bucket(3, v)
+      FROM e ORDER BY k | |
+      SELECT k, k AS copy, text, part FROM e ORDER BY -k, v | | part
+      SELECT text, max(k) AS k FROM e GROUP BY text ORDER BY 2 | |
+      SELECT text, greatest(k, 300) AS k FROM e | k |
+      """)
+  void sortsRowsAcrossEvenBatches(String sql, String sortBy, String partitionBy) {
+    QueryRequest request =
+        fixture
+            .createRequest(sql)
+            .withSortBy(sortBy)
+            .withPartitionBy(partitionBy == null ? List.of() : List.of(partitionBy))
+            .withTargetFileSizeBytes(500_000);
+    runJob(request);
+    assertClusteredByK(request.table());
+    assertThat(listFiles(request.table()))
+        .allSatisfy(file -> assertThat(file.recordCount()).isLessThan(8000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM e WHERE text LIKE '%x%' ORDER BY k",
+        "SELECT upper(text) AS text FROM e ORDER BY text COLLATE nocase",
+        "SELECT depot, count(*) AS n FROM e GROUP BY 1 ORDER BY 1"
+      })
+  void sortsEmptyCollatedAndSmallResults(String sql) {
+    assertThat(runJob(fixture.createRequest(sql).withTargetFileSizeBytes(20_000)).stages())
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void laterJobsFollowTheSortOrderUntilItsColumnIsDropped() {
+    QueryRequest first = fixture.createRequest("FROM e").withSortBy("k");
+    runJob(first);
+    Function<String, QueryRequest> overwrite =
+        sql ->
+            QueryRequest.of("job-" + sql.length(), first.table(), sql, first.inputs())
+                .withTargetFileSizeBytes(50_000);
+    runJob(overwrite.apply("SELECT text, k FROM e"));
+    assertClusteredByK(first.table());
+    assertThat(loadMetadata(first.table()).sortOrder().isSorted()).isTrue();
+    runJob(overwrite.apply("SELECT text FROM e"));
+    assertThat(loadMetadata(first.table()).sortOrder().isSorted()).isFalse();
+    assertThatThrownBy(() -> runJob(fixture.createRequest("FROM e").withSortBy("absent")))
+        .hasMessageContaining("Sort column 'absent'");
+  }
+
+  @Test
+  void combinesKeyRangesWithoutRepeatingARowGroup() {
+    InputFile file =
+        new InputFile(
+            Location.parse("s3://warehouse/a"),
+            9900,
+            null,
+            Map.of(),
+            null,
+            null,
+            List.of(),
+            null,
+            null);
+    List<BatchDescription> batches =
+        IntStream.range(0, 16)
+            .mapToObj(
+                index ->
+                    BatchDescription.of(
+                        "e",
+                        new BatchInput(
+                            List.of(file.withByteRange(100L * index, 200).withRowGroups(index, 2)),
+                            new KeyRange("v", (long) index, index + 1L))))
+            .toList();
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            List.of(),
+            new TableSink(),
+            3200,
+            800,
+            Reproducibility.NONE,
+            false,
+            StageHints.NONE);
+    assertThat(
+            new BatchCombiner(new SizingSettings(1, null, 0), stage, batches)
+                .combineForFileSize(200))
+        .hasSize(4)
+        .element(1)
+        .isEqualTo(
+            BatchDescription.of(
+                "e",
+                new BatchInput(
+                    List.of(file.withByteRange(400, 500).withRowGroups(4, 5)),
+                    new KeyRange("v", 4L, 8L))));
+  }
+
+  private static QueryPlan runJob(QueryRequest request) {
+    Job job = fixture.openJob(request.withBatchSizeBytes(0L));
+    fixture.runJob(job, 1);
+    fixture.assertSameRows(
+        job.getTable(),
+        request.sql().replace("NULL AS", "NULL::INT AS").replace("[] AS", "[]::INT[] AS"));
+    return QueryPlan.of(job);
+  }
+
+  private static void assertClusteredByK(Location table) {
+    int fieldId = loadMetadata(table).schema().findField("k").fieldId();
+    Function<Map<Integer, ByteBuffer>, Long> decode =
+        bounds -> Conversions.fromByteBuffer(Types.LongType.get(), bounds.get(fieldId));
+    assertThat(listFiles(table)).hasSizeGreaterThan(3);
+    for (List<DataFile> files : groupByPartition(listFiles(table)).values()) {
+      assertThat(
+              files.stream()
+                  .map(
+                      file ->
+                          List.of(
+                              decode.apply(file.lowerBounds()), decode.apply(file.upperBounds())))
+                  .sorted(Comparator.comparingLong(range -> range.get(0) + range.get(1)))
+                  .flatMap(List::stream))
+          .isSorted();
+    }
+  }
+
+  private static Map<String, List<DataFile>> groupByPartition(List<DataFile> files) {
+    return files.stream().collect(Collectors.groupingBy(file -> file.partition().toString()));
+  }
+
+  private static TableMetadata loadMetadata(Location table) {
+    return Table.at(fixture.getEnvironment(), table).loadHead().metadata();
+  }
+
+  private static List<DataFile> listFiles(Location table) {
+    TableMetadata metadata = loadMetadata(table);
+    return SnapshotFiles.mapDataFiles(
+        fixture.getEnvironment(), metadata, metadata.currentSnapshot(), DataFile::copy);
+  }
+}
