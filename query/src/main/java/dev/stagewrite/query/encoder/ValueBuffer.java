@@ -2,7 +2,7 @@ package dev.stagewrite.query.encoder;
 
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 
-import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.engine.NativeMemory;
 import java.util.Arrays;
 
 /**
@@ -69,7 +69,7 @@ final class ValueBuffer {
         int index = first + Long.numberOfTrailingZeros(mask);
         int length = getLength(index);
         int offset = external.getSize();
-        NativeFunction.copyMemory(
+        NativeMemory.copyToArray(
             words[2 * index + 1], external.reserveBytes(length), offset, length);
         external.setSize(offset + length);
         words[2 * index + 1] = offset;

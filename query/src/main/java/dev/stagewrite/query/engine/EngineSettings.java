@@ -1,7 +1,5 @@
 package dev.stagewrite.query.engine;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,7 @@ public record EngineSettings(
   /** Returns settings for UTC, in which each thread gets one core's share of half of the memory. */
   public static EngineSettings of(Path scratchRoot, int threadCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    long shareBytes = getMachineMemoryBytes() / 2 / coreCount * Math.min(threadCount, coreCount);
+    long shareBytes = MemoryBudget.ENGINE_BYTES / coreCount * Math.min(threadCount, coreCount);
     return new EngineSettings(
         scratchRoot, threadCount, Math.max(MINIMUM_DEFAULT_MEMORY_BYTES, shareBytes), null, "UTC");
   }
@@ -32,12 +30,6 @@ public record EngineSettings(
   /** Returns settings for one query that may use every core. */
   public static EngineSettings ofAllCores(Path scratchRoot) {
     return of(scratchRoot, Runtime.getRuntime().availableProcessors());
-  }
-
-  /** Returns the memory size of the machine, or the limit of the container. */
-  public static long getMachineMemoryBytes() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-        .getTotalMemorySize();
   }
 
   /** Returns these settings with another memory limit. */

@@ -1,9 +1,13 @@
 package dev.stagewrite.query.engine;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /** How a process divides the machine's memory and its heap among their users. */
 public final class MemoryBudget {
   /** The memory size of the machine, or the limit of the container. */
-  private static final long MACHINE_BYTES = EngineSettings.getMachineMemoryBytes();
+  public static final long MACHINE_BYTES =
+      ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -18,6 +22,11 @@ public final class MemoryBudget {
 
   /** The results that wait for the store. */
   public static final long UPLOAD_HEAP_BYTES = HEAP_BYTES / 4;
+
+  /**
+   * The stored size of the Parquet footers that are being parsed, which take many times as much.
+   */
+  public static final long FOOTER_HEAP_BYTES = HEAP_BYTES / 80;
 
   private MemoryBudget() {}
 }

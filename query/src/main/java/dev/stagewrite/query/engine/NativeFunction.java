@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -14,7 +11,6 @@ import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import org.duckdb.DuckDBBindings;
 import org.duckdb.DuckDBChunkedResult;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +52,6 @@ public enum NativeFunction {
 
   private static final Map<String, Method> METHODS = new HashMap<>();
   private static final Field RESULT_POINTER;
-  private static final MethodHandle COPY_MEMORY;
-  private static final long BYTE_ARRAY_OFFSET;
 
   static {
     for (Method method : DuckDBBindings.class.getDeclaredMethods()) {
@@ -67,16 +61,7 @@ public enum NativeFunction {
     try {
       RESULT_POINTER = DuckDBChunkedResult.class.getDeclaredField("resultRef");
       RESULT_POINTER.setAccessible(true);
-      Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
-      Field instance = unsafeClass.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      MethodType signature =
-          MethodType.methodType(
-              void.class, Object.class, long.class, Object.class, long.class, long.class);
-      MethodHandle copyMemory =
-          MethodHandles.lookup().findVirtual(unsafeClass, "copyMemory", signature);
-      COPY_MEMORY = MethodHandles.insertArguments(copyMemory, 0, instance.get(null), null);
-      BYTE_ARRAY_OFFSET = unsafeClass.getField("ARRAY_BYTE_BASE_OFFSET").getInt(null);
+
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot access DuckDB's vectors", e);
     }
@@ -111,16 +96,6 @@ public enum NativeFunction {
       return (ByteBuffer) RESULT_POINTER.get(result);
     } catch (IllegalAccessException e) {
       throw new LinkageError("Cannot access DuckDB's result", e);
-    }
-  }
-
-  /** Copies {@code length} bytes of a string that DuckDB stores outside its vector. */
-  public static void copyMemory(long address, byte[] target, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, target.length);
-    try {
-      COPY_MEMORY.invokeExact(address, (Object) target, BYTE_ARRAY_OFFSET + offset, (long) length);
-    } catch (Throwable e) {
-      throw new IllegalStateException("Cannot copy " + length + " bytes", e);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.query.exchange;
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.engine.NativeMemory;
 import dev.stagewrite.query.exchange.block.BlockWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ final class RangeRouter implements BlockWriter.KeyReader {
       key.putLong(0, Long.reverseBytes(strings.getLong(offset + 4)));
       key.putInt(8, Integer.reverseBytes(strings.getInt(offset + 12)));
     } else {
-      NativeFunction.copyMemory(strings.getLong(offset + 8), key.array(), 0, keyLength);
+      NativeMemory.copyToArray(strings.getLong(offset + 8), key.array(), 0, keyLength);
     }
     long mask = keyLength >= Long.BYTES ? -1L : ~(-1L >>> (Byte.SIZE * keyLength));
     keyPrefix = (key.getLong(0) & mask) ^ Long.MIN_VALUE;

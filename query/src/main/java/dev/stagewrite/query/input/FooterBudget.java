@@ -1,12 +1,13 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.engine.MemoryBudget;
 import java.util.concurrent.Semaphore;
 
 /** Limits the total stored size of the footers that are being read and decoded. Thread-safe. */
 final class FooterBudget {
   /** A decoded footer takes about ten times its stored size, so this is an eighth of the heap. */
   static final FooterBudget SHARED =
-      new FooterBudget((int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 80));
+      new FooterBudget((int) Math.min(Integer.MAX_VALUE, MemoryBudget.FOOTER_HEAP_BYTES));
 
   private final int limitBytes;
   private final Semaphore freeBytes;

@@ -1,7 +1,7 @@
 package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.storage.RangeSink;
-import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.MemoryBudget;
 import dev.stagewrite.query.engine.ScratchSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * which saves allocating and zeroing its pages (journal/input-fetch.md).
  */
 public final class ScratchFile implements AutoCloseable {
-  private static final long MEMORY_BUDGET_BYTES = EngineSettings.getMachineMemoryBytes() / 8;
+  private static final long MEMORY_BUDGET_BYTES = MemoryBudget.FETCHED_BYTES;
   private static final long SMALL_FILE_BYTES = 1 << 20;
 
   /** Lets the small batches at the end of a job reuse the files of its large ones. */

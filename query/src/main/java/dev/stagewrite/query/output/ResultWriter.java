@@ -6,6 +6,7 @@ import dev.stagewrite.query.encoder.ChunkEncoder;
 import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.MemoryBudget;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -17,7 +18,7 @@ public final class ResultWriter {
   public static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 128L << 20;
 
   /** The heap that the open files of all writers in this process share equally. */
-  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+  private static final long MEMORY_LIMIT_BYTES = MemoryBudget.ENCODER_HEAP_BYTES;
 
   private static final AtomicInteger WRITER_COUNT = new AtomicInteger();
 

@@ -1,0 +1,61 @@
+package dev.stagewrite.query.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.query.execution.Batch;
+import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.ScanReader;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each fast path of a scan is taken, in the first batch of a process as in any later one. */
+class ScanReaderTest {
+  @TempDir private static Path directory;
+  private static QueryFixture fixture;
+
+  @BeforeAll
+  static void createInputs() throws SQLException {
+    fixture = new QueryFixture(directory);
+    fixture.addInput(
+        "e",
+        "SELECT range AS id, (hash(range) >> 1)::BIGINT AS v, 'type' || range % 3 AS s FROM range(400000)",
+        2);
+    fixture.addInput("small", "FROM range(100)", 2);
+  }
+
+  @AfterAll
+  static void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DUCKDB              | SELECT v FROM e
+          FUNCTION            | SELECT v FROM e WHERE v IN (4000000000000000000, 5000000000000000000)
+          FUNCTION            | FROM small
+          FUNCTION_WITH_ENUMS | SELECT s, id FROM e
+          FUNCTION_WITH_ENUMS | SELECT s, sum(id) AS total FROM e GROUP BY s
+          """)
+  void readerFollowsFromThePlan(ScanReader expectedReader, String sql) {
+    try (BatchRunner runner =
+        new BatchRunner(fixture.openJob(fixture.createRequest(sql)), directory)) {
+      for (int batchIndex : List.of(0, 1, 0)) {
+        try (Batch batch = runner.createBatch(batchIndex)) {
+          batch.fetchInput();
+          batch.computeResult();
+          assertThat(batch.getScanReader()).isEqualTo(expectedReader);
+        }
+      }
+    }
+  }
+}
