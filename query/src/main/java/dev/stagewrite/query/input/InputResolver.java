@@ -22,6 +22,7 @@ public final class InputResolver {
 
   private final Environment environment;
   private final Engine engine;
+  private final ReadOptions parquetOptions;
   private final Map<String, List<String>> csvOptions;
   private final InputLocator locator;
   private final Map<String, InputInventory.Entry> inventory = new ConcurrentSkipListMap<>();
@@ -32,12 +33,19 @@ public final class InputResolver {
    * counts.
    */
   public InputResolver(Environment environment, Engine engine) {
-    this(environment, engine, Map.of());
+    this(environment, engine, Map.of(), ReadOptions.DEFAULT);
   }
 
-  /** As above, with the {@code KEY=VALUE} options of CSV inputs, by input name. */
+  /**
+   * As above, with the {@code KEY=VALUE} options of CSV inputs, by input name, and those of Parquet
+   * inputs.
+   */
   public InputResolver(
-      Environment environment, Engine engine, Map<String, List<String>> csvOptions) {
+      Environment environment,
+      Engine engine,
+      Map<String, List<String>> csvOptions,
+      ReadOptions parquetOptions) {
+    this.parquetOptions = parquetOptions;
     this.csvOptions = csvOptions;
     this.environment = environment;
     this.engine = engine;
@@ -92,6 +100,6 @@ public final class InputResolver {
         return source;
       }
     }
-    return new ParquetSource(environment, name, locations, files, ReadOptions.DEFAULT);
+    return new ParquetSource(environment, name, locations, files, parquetOptions);
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import java.util.List;
@@ -45,7 +46,16 @@ public final class UnprunedInputs {
             .toList();
     if (entry.snapshotId() == null) {
       return Optional.of(
-          new ParquetSource(environment, name, locations, entry.files(), ReadOptions.DEFAULT));
+          new ParquetSource(
+              environment,
+              name,
+              locations,
+              entry.files(),
+              new ReadOptions(
+                  TableProperties.getFormatVersion(
+                          TableProperties.getWriterProperties(job.getPlan()))
+                      >= 3,
+                  column -> false)));
     }
     TableMetadata metadata = new InputLocator(environment).locateInput(name, locations).metadata();
     Snapshot snapshot = metadata == null ? null : metadata.snapshot(entry.snapshotId());

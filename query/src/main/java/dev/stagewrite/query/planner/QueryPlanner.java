@@ -31,6 +31,7 @@ import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.ReadOptions;
 import dev.stagewrite.query.output.OutputTypes;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
@@ -139,7 +140,10 @@ public final class QueryPlanner {
       Map<String, InputSource> otherSources) {
     SelectStatement original = SelectStatement.parse(engine, request.sql());
     SelectStatement statement = original.withSql(EngineGuards.rewriteSql(engine, original.sql()));
-    InputResolver resolver = new InputResolver(environment, engine);
+    boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
+    InputResolver resolver =
+        new InputResolver(
+            environment, engine, Map.of(), new ReadOptions(keepsNanoseconds, column -> false));
     Map<String, InputSource> sources = resolver.openInputs(request.inputs());
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
@@ -147,11 +151,7 @@ public final class QueryPlanner {
     BoundQuery query = new BoundQuery(engine, statement, schemas);
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
-    Schema resultSchema =
-        OutputTypes.toSchema(
-            engine,
-            statement.sql(),
-            TableProperties.supportsNanoseconds(head, request.properties()));
+    Schema resultSchema = OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds);
     checkCsvHeaders(query, sources, resultSchema, head);
     TableDefinition table =
         SchemaAssigner.assignDefinition(resultSchema, request.partitionBy(), request.mode(), head);

@@ -53,7 +53,7 @@ final class InputFixture implements AutoCloseable {
   InputFixture(Path root) {
     this.root = root;
     engine = new Engine(EngineSettings.of(root.resolve("scratch"), 1).withTimeZone("Asia/Kolkata"));
-    resolver = new InputResolver(environment, engine, csvOptions);
+    resolver = new InputResolver(environment, engine, csvOptions, ReadOptions.DEFAULT);
     fetcher =
         new InputFetcher(
             environment,

@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,28 @@ class CorrectionTest {
   }
 
   @Test
+  void formatVersion3KeepsNanosecondsThroughCorrections() {
+    fixture.addInput(
+        "scans",
+        "SELECT make_timestamp_ns(1798761599999999990 + range) AS seen_at, range AS id FROM range(20)",
+        2);
+    runJob(
+        QueryRequest.of("first", template.table(), "FROM scans", fixture.createRequest("").inputs())
+            .withPartitionBy(List.of("day(seen_at)"))
+            .withProperties(Map.of("format-version", "3")));
+    assertThat(table.loadHead().metadata().schema().findType("seen_at"))
+        .isEqualTo(Types.TimestampNanoType.withoutZone());
+    runJob(
+        QueryRequest.ofDelete(
+            "delete", template.table(), "seen_at > '2027-01-01 00:00:00.000000007'"));
+    runJob(
+        createRequest("SELECT make_timestamp_ns(1798761599999999999) AS seen_at, -1 AS id")
+            .withUpsertKeys(List.of("seen_at")));
+    assertRowsAfter(
+        "CREATE OR REPLACE TABLE mirror AS FROM scans WHERE id < 18; UPDATE mirror SET id = -1 WHERE id = 9");
+  }
+
+  @Test
   void deleteIsRebasedOnlyOverRowsThatCannotMatch() {
     runJob(template);
     Job rebased =
@@ -234,7 +258,12 @@ class CorrectionTest {
     fixture.executeSql(statements);
     // A copy has the current schema in every file.
     fixture.setInput("corrected", template.table());
-    Job copy = fixture.openJob(fixture.createRequest("FROM corrected").withBatchSizeBytes(null));
+    Job copy =
+        fixture.openJob(
+            fixture
+                .createRequest("FROM corrected")
+                .withBatchSizeBytes(null)
+                .withProperties(Map.of("format-version", "3")));
     fixture.runJob(copy, 1);
     fixture.assertSameRows(copy.getTable(), "FROM mirror");
   }
