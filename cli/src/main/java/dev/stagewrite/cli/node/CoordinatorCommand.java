@@ -1,6 +1,7 @@
 package dev.stagewrite.cli.node;
 
 import dev.stagewrite.cli.common.LimitOptions;
+import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
@@ -8,10 +9,10 @@ import dev.stagewrite.cluster.http.CatalogWarmUp;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.NativeLibraries;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -47,12 +48,23 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The tables that the REST catalog serves (default s3://warehouse).")
   private String warehouse = "s3://warehouse";
 
+  @Option(
+      names = "--planning-memory",
+      paramLabel = "SIZE",
+      description = "The memory limit of the process that plans queries (default 8GB).")
+  private String planningMemory = "8GB";
+
+  @Option(
+      names = "--planning-timeout",
+      paramLabel = "DURATION",
+      description = "How long planning one query may take (default 30m).")
+  private String planningTimeout = "30m";
+
   @Mixin private LimitOptions defaultLimits;
 
   @Override
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
-    NativeLibraries.startLoading();
     Environment environment = Environment.fromVariables(System.getenv());
     Coordinator coordinator =
         new Coordinator(
@@ -61,7 +73,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 ObjectStores.createUnrestrictedStore(System.getenv()),
                 Location.parse(state),
                 listen.getNodeName(port),
-                defaultLimits.toLimits()));
+                defaultLimits.toLimits()),
+            new CallableProcess.Limits(
+                Units.parseSize(planningMemory), Units.parseDuration(planningTimeout)));
     TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
     CoordinatorServer server =

@@ -7,8 +7,6 @@ import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,8 +78,7 @@ public final class WorkerCommand implements Callable<Integer> {
         slotMemory == null
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
-    NativeLibraries.startLoading();
-    Worker worker = new Worker(Environment.fromVariables(System.getenv()), settings);
+    Worker worker = new Worker(settings);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(

@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
@@ -76,7 +77,22 @@ public final class Coordinator
     }
   }
 
-  /** Creates a standby. */
+  /**
+   * Creates a standby that plans in a child process, which reaches the store with this process's
+   * environment variables.
+   */
+  public Coordinator(
+      Environment environment,
+      CoordinatorSettings settings,
+      CallableProcess.Limits planningLimits) {
+    this(
+        environment,
+        SystemTaskRunner.INSTANCE,
+        new ProcessBackend(environment, planningLimits),
+        settings);
+  }
+
+  /** Creates a standby that plans in this process. */
   public Coordinator(Environment environment, CoordinatorSettings settings) {
     this(environment, SystemTaskRunner.INSTANCE, new QueryBackend(environment), settings);
   }

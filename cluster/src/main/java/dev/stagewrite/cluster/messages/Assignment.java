@@ -42,6 +42,11 @@ public record Assignment(
         newId, plan, batchIndex, kind, mayBeStaged, delayMillis, input, isNewUrgent);
   }
 
+  /** Returns a copy for a worker that starts the attempt again. */
+  public Assignment toRepetition() {
+    return new Assignment(id, plan, batchIndex, kind, true, delayMillis, input, isUrgent);
+  }
+
   /** Returns whether the attempt is an injected fault, which runs to its end. */
   public boolean isInjected() {
     return kind == Kind.REPLAYED || kind == Kind.ZOMBIE;

@@ -14,6 +14,11 @@ public record CoordinatorMessage(
   /** The epoch of a coordinator that does not hold the lease. */
   public static final long STANDBY_EPOCH = 0;
 
+  /** Returns a message that only cancels assignments. */
+  public static CoordinatorMessage ofCancellation(List<Long> assignmentIds) {
+    return new CoordinatorMessage(STANDBY_EPOCH, List.of(), assignmentIds, List.of());
+  }
+
   /** Returns a heartbeat. */
   public static CoordinatorMessage ofHeartbeat(long epoch) {
     return new CoordinatorMessage(epoch, List.of(), List.of(), List.of());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -30,15 +31,13 @@ final class AttemptTask {
   private final Assignment assignment;
   private final long sequenceNumber;
   private final WorkerResources resources;
-  private final Consumer<WorkerMessage.Computed> computedListener;
-  private final Consumer<WorkerMessage.InputSize> inputSizeListener;
+  private final Consumer<Event> listener;
 
   /** The permits of {@code fetchMegabytes} that it must release. */
   private int heldFetchShare;
 
   private boolean isCancelled;
-  private boolean hasTakenSlot;
-  private boolean hasReleasedSlot;
+  private volatile @Nullable Batch computingBatch;
   private @Nullable Runnable cancelAction;
   private @Nullable Thread waitingThread;
 
@@ -54,13 +53,11 @@ final class AttemptTask {
       Assignment assignment,
       long sequenceNumber,
       WorkerResources resources,
-      Consumer<WorkerMessage.Computed> computedListener,
-      Consumer<WorkerMessage.InputSize> inputSizeListener) {
+      Consumer<Event> listener) {
     this.assignment = assignment;
     this.sequenceNumber = sequenceNumber;
     this.resources = resources;
-    this.computedListener = computedListener;
-    this.inputSizeListener = inputSizeListener;
+    this.listener = listener;
   }
 
   /** Lets the attempt fetch before those that arrive later. Call it before {@link #runAttempt}. */
@@ -68,16 +65,10 @@ final class AttemptTask {
     heldFetchShare = resources.reserveFetchShare();
   }
 
-  Assignment getAssignment() {
-    return assignment;
-  }
-
-  synchronized boolean hasTakenSlot() {
-    return hasTakenSlot;
-  }
-
-  synchronized boolean hasReleasedSlot() {
-    return hasReleasedSlot;
+  /** Returns the bytes that the attempt has written, if it holds a slot. */
+  Optional<WorkerMessage.OutputSize> findOutputSize() {
+    return Optional.ofNullable(computingBatch)
+        .map(batch -> new WorkerMessage.OutputSize(assignment.id(), batch.getOutputSizeBytes()));
   }
 
   /**
@@ -101,46 +92,45 @@ final class AttemptTask {
     }
   }
 
-  /**
-   * Runs the attempt, and passes its report to {@code listener} before it deletes its local files.
-   */
-  void runAttempt(Consumer<WorkerMessage.Report> listener) {
+  /** Runs the attempt, and sends its report before it deletes its local files. */
+  void runAttempt() {
     try (RunnerCache.Entry entry = resources.runners().acquireEntry(assignment.plan())) {
       Job job = entry.loadJob();
       Optional<Fragment> staged =
-          assignment.mayBeStaged()
+          assignment.mayBeStaged() && assignment.kind() != Assignment.Kind.RECOVERY
               ? job.findFragment(assignment.batchIndex(), null)
               : Optional.empty();
       if (staged.isPresent()) {
-        listener.accept(new WorkerMessage.Report(assignment.id(), staged.get(), null, true));
+        sendReport(staged.get(), null, true);
         return;
       }
       try (Batch batch = createBatch(entry.loadRunner())) {
-        inputSizeListener.accept(
-            new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes()));
+        listener.accept(
+            Event.of(new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes())));
         if (getFetchShare(batch) == 0) {
           releaseFetchShare();
         }
-        staged =
-            assignment.kind() == Assignment.Kind.ISOLATED
-                ? callInSlot(() -> runIsolated(job, batch))
-                : runBatch(job, batch);
-        listener.accept(
-            new WorkerMessage.Report(assignment.id(), staged.orElse(null), null, false));
+        sendReport(runBatch(job, batch).orElse(null), null, false);
       }
     } catch (RuntimeException | Error e) {
-      listener.accept(new WorkerMessage.Report(assignment.id(), null, Failure.of(e), false));
+      sendReport(null, Failure.of(e), false);
     } finally {
       releaseFetchShare();
     }
   }
 
+  private void sendReport(
+      @Nullable Fragment fragment, @Nullable Failure failure, boolean wasAlreadyStaged) {
+    listener.accept(
+        Event.of(new WorkerMessage.Report(assignment.id(), fragment, failure, wasAlreadyStaged)));
+  }
+
   private Batch createBatch(BatchRunner runner) {
-    String input = assignment.input();
-    return input == null
-        ? runner.createBatch(assignment.batchIndex())
-        : runner.createBatch(
-            assignment.batchIndex(), Json.decodeValue(input.getBytes(UTF_8), JsonNode.class));
+    String text = assignment.input();
+    JsonNode input = text == null ? null : Json.decodeValue(text.getBytes(UTF_8), JsonNode.class);
+    return assignment.kind() == Assignment.Kind.RECOVERY
+        ? runner.createRecovery(assignment.batchIndex(), input)
+        : runner.createBatch(assignment.batchIndex(), input);
   }
 
   private Optional<Fragment> runBatch(Job job, Batch batch) {
@@ -188,6 +178,8 @@ final class AttemptTask {
 
   /** Computes in a slot, and returns the upload permits that it acquired. */
   private int computeResult(Batch batch, long fetchedAtNanos) {
+    computingBatch = batch;
+    listener.accept(Event.of(new AttemptExecutor.Started(assignment.id(), batch.describeInput())));
     long startNanos = System.nanoTime();
     batch.computeResult();
     long computeNanos = System.nanoTime() - startNanos;
@@ -199,27 +191,16 @@ final class AttemptTask {
     if (uploadShare > 0) {
       awaitCancellably(() -> resources.uploadKilobytes().acquire(uploadShare));
     }
-    synchronized (this) {
-      hasReleasedSlot = true;
-    }
-    computedListener.accept(
-        new WorkerMessage.Computed(
-            assignment.id(),
-            batch.getInputSizeBytes(),
-            computeNanos,
-            System.nanoTime() - fetchedAtNanos - computeNanos,
-            0));
+    computingBatch = null;
+    listener.accept(
+        Event.of(
+            new WorkerMessage.Computed(
+                assignment.id(),
+                batch.getInputSizeBytes(),
+                computeNanos,
+                System.nanoTime() - fetchedAtNanos - computeNanos,
+                batch.getSpilledBytes())));
     return uploadShare;
-  }
-
-  private Optional<Fragment> runIsolated(Job job, Batch batch) {
-    try (IsolatedBatch process =
-        new IsolatedBatch(
-            assignment, resources.scratchDirectory(), resources.settings().slotMemoryBytes())) {
-      setCancelAction(process::killProcess);
-      process.awaitSuccess(batch.describeInput());
-      return job.findFragment(assignment.batchIndex(), null);
-    }
   }
 
   /**
@@ -243,7 +224,6 @@ final class AttemptTask {
 
   private synchronized void markSlotTaken() {
     checkNotCancelled();
-    hasTakenSlot = true;
     queuedResult = null;
   }
 

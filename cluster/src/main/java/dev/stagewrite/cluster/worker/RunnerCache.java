@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.MemoryPool;
 import dev.stagewrite.query.execution.BatchRunner;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,12 +30,14 @@ final class RunnerCache {
   private final Environment environment;
   private final EngineSettings engineSettings;
   private final SpareEngines spareEngines;
+  private final MemoryPool memoryPool;
 
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes, int slotCount) {
     this.spareEngines = new SpareEngines(slotCount);
+    this.memoryPool = new MemoryPool(slotCount);
     this.environment = environment;
     this.engineSettings =
         EngineSettings.of(scratchDirectory, 1).withMemoryLimitBytes(slotMemoryBytes);
@@ -77,7 +80,7 @@ final class RunnerCache {
         if (loadJob().getPlan().chunkHashes().size() == 1) {
           loadJob().readBatchInput(0, JsonNode.class);
         }
-        runner = new BatchRunner(loadJob(), engineSettings, spareEngines::takeEngine);
+        runner = new BatchRunner(loadJob(), engineSettings, spareEngines::takeEngine, memoryPool);
       }
       return runner;
     }

@@ -16,18 +16,17 @@ import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,28 +42,24 @@ public final class Worker
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /** The size of a smaller input waits for the next message. */
   private static final long LARGE_INPUT_BYTES = 1_000_000;
 
   private final ScratchDirectory scratch;
-  private final WorkerResources resources;
-  private final ExecutorService attemptThreads =
-      Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
+  private final WorkerSettings settings;
+  private final AttemptExecutor executor;
   private final ScheduledExecutorService senderThread =
       Executors.newSingleThreadScheduledExecutor(
           Parallelism.createThreadFactory("stagewrite-sender"));
-  private final ScheduledExecutorService releaserThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Parallelism.createThreadFactory("stagewrite-releaser"));
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final Object sendLock = new Object();
   private final List<Link> links = new ArrayList<>();
 
   /** The attempts that have neither ended nor been cancelled, oldest first. */
-  private final Map<Long, AttemptTask> tasks = new LinkedHashMap<>();
+  private final Map<Long, Assignment> assignments = new LinkedHashMap<>();
 
+  private final Set<Long> computedIds = new HashSet<>();
   private final List<WorkerMessage.InputSize> unsentInputSizes = new ArrayList<>();
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
@@ -95,18 +90,40 @@ public final class Worker
       long stagedAttemptCount,
       long failedAttemptCount) {}
 
-  /** Creates a worker without connections. */
+  /** Creates a worker without connections that runs SQL in this process. */
   public Worker(Environment environment, WorkerSettings settings) {
+    this(
+        settings, (ownSettings, listener) -> new LocalExecutor(environment, ownSettings, listener));
+  }
+
+  /**
+   * Creates a worker without connections that runs SQL in child processes. They reach the store
+   * with this process's environment variables.
+   */
+  public Worker(WorkerSettings settings) {
+    this(settings, ProcessExecutor::new);
+  }
+
+  private Worker(
+      WorkerSettings settings,
+      BiFunction<WorkerSettings, Consumer<AttemptExecutor.Event>, AttemptExecutor>
+          executorFactory) {
+    this.settings = settings;
     try {
       scratch = new ScratchDirectory(settings.scratchRoot());
     } catch (StagewriteException e) {
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT, String.valueOf(e.getMessage()), e.getCause());
     }
-    resources = WorkerResources.of(environment, settings, scratch.getPath());
+    executor =
+        executorFactory.apply(
+            new WorkerSettings(
+                settings.name(),
+                settings.slotCount(),
+                scratch.getPath(),
+                settings.slotMemoryBytes()),
+            this::handleEvent);
     ThreadPools.scheduleRepeatedly(senderThread, HEARTBEAT_INTERVAL, this::sendMessage);
-    ThreadPools.scheduleRepeatedly(
-        releaserThread, HEARTBEAT_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
   }
 
   @Override
@@ -133,18 +150,16 @@ public final class Worker
 
   /** Returns the current state. */
   public synchronized Status getStatus() {
+    AttemptExecutor.Usage usage = executor.getUsage();
     return new Status(
-        resources.settings().name(),
+        settings.name(),
         links.size(),
         activeEpoch,
         isDraining,
-        resources.settings().slotCount(),
-        (int)
-            tasks.values().stream()
-                .filter(task -> task.hasTakenSlot() && !task.hasReleasedSlot())
-                .count(),
-        tasks.size(),
-        resources.runners().countEntries(),
+        settings.slotCount(),
+        usage.slotHolders().size(),
+        assignments.size(),
+        usage.loadedJobCount(),
         stagedAttemptCount,
         failedAttemptCount);
   }
@@ -156,11 +171,13 @@ public final class Worker
   public void drainAttempts(Duration timeout) {
     synchronized (this) {
       isDraining = true;
-      for (AttemptTask task : List.copyOf(tasks.values())) {
-        if (!task.hasTakenSlot() || task.getAssignment().kind() == Assignment.Kind.ZOMBIE) {
-          cancelTask(task.getAssignment().id());
-          unsentReports.put(
-              task.getAssignment(), WorkerMessage.Report.ofReturned(task.getAssignment().id()));
+      Set<Long> startedIds = new HashSet<>(computedIds);
+      executor.getUsage().slotHolders().forEach(holder -> startedIds.add(holder.assignmentId()));
+      for (Assignment assignment : List.copyOf(assignments.values())) {
+        if (!startedIds.contains(assignment.id()) || assignment.kind() == Assignment.Kind.ZOMBIE) {
+          removeAssignment(assignment.id());
+          executor.applyMessage(CoordinatorMessage.ofCancellation(List.of(assignment.id())));
+          unsentReports.put(assignment, WorkerMessage.Report.ofReturned(assignment.id()));
         }
       }
     }
@@ -177,36 +194,28 @@ public final class Worker
   public void close() {
     synchronized (this) {
       isDraining = true;
-      List.copyOf(tasks.keySet()).forEach(this::cancelTask);
-      attemptThreads.shutdown();
+      assignments.clear();
     }
     senderThread.shutdownNow();
-    releaserThread.shutdown();
-    try {
-      attemptThreads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      releaserThread.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    resources.runners().releaseIdleRunners(true);
+    executor.close();
     scratch.close();
   }
 
-  /** Returns the new tasks, which the caller starts outside the monitor. */
-  private synchronized List<AttemptTask> applyMessage(Link link, CoordinatorMessage message) {
-    List<AttemptTask> newTasks = new ArrayList<>();
+  private synchronized void applyMessage(Link link, CoordinatorMessage message) {
     if (link.epoch != message.epoch()) {
       link.epoch = message.epoch();
       selectActiveLink();
     }
     if (link.equals(activeLink)) {
-      message.assignments().forEach(assignment -> addTask(assignment).ifPresent(newTasks::add));
-      message.cancelledIds().forEach(this::cancelTask);
-      message.endedPlans().forEach(resources.runners()::markEnded);
+      List<Assignment> accepted =
+          message.assignments().stream().filter(this::addAssignment).toList();
+      message.cancelledIds().forEach(this::removeAssignment);
+      executor.applyMessage(
+          new CoordinatorMessage(
+              message.epoch(), accepted, message.cancelledIds(), message.endedPlans()));
     } else {
       sendStandbyHeartbeat(link);
     }
-    return newTasks;
   }
 
   private synchronized void selectActiveLink() {
@@ -240,41 +249,29 @@ public final class Worker
             activeEpoch, null, List.of(), List.of(), List.of(), List.of(), isDraining));
   }
 
-  private synchronized Optional<AttemptTask> addTask(Assignment assignment) {
+  /** Returns whether the worker accepts the assignment. */
+  private synchronized boolean addAssignment(Assignment assignment) {
     if (isDraining) {
       unsentReports.put(assignment, WorkerMessage.Report.ofReturned(assignment.id()));
       scheduleSend();
-      return Optional.empty();
+      return false;
     }
-    AttemptTask task =
-        new AttemptTask(
-            assignment,
-            (assignment.isUrgent() ? Long.MIN_VALUE : 0) + nextSequenceNumber++,
-            resources,
-            this::addComputed,
-            this::addInputSize);
-    // A slot is idle until this attempt is fetched, so prefetches must not compete with it.
-    if (tasks.size() < resources.settings().slotCount()) {
-      task.reserveFetchShare();
-    }
-    tasks.put(assignment.id(), task);
-    return Optional.of(task);
+    assignments.put(assignment.id(), assignment);
+    return true;
   }
 
-  private void startTask(AttemptTask task) {
-    try {
-      attemptThreads.execute(
-          () -> task.runAttempt(report -> addReport(task.getAssignment(), report)));
-    } catch (RejectedExecutionException e) {
-      LOGGER.debug(
-          "{} was not started, because the worker is closed", task.getAssignment().describeBatch());
-    }
+  private synchronized @Nullable Assignment removeAssignment(long assignmentId) {
+    computedIds.remove(assignmentId);
+    return assignments.remove(assignmentId);
   }
 
-  private synchronized void cancelTask(long assignmentId) {
-    AttemptTask task = tasks.remove(assignmentId);
-    if (task != null) {
-      attemptThreads.execute(task::cancelAttempt);
+  private void handleEvent(AttemptExecutor.Event event) {
+    if (event.inputSize() != null) {
+      addInputSize(event.inputSize());
+    } else if (event.computed() != null) {
+      addComputed(event.computed());
+    } else if (event.report() != null) {
+      addReport(event.report());
     }
   }
 
@@ -289,14 +286,19 @@ public final class Worker
 
   private void addComputed(WorkerMessage.Computed computed) {
     synchronized (this) {
-      unsentComputed.add(computed);
+      // An attempt whose process died computes again.
+      if (assignments.containsKey(computed.assignmentId())
+          && computedIds.add(computed.assignmentId())) {
+        unsentComputed.add(computed);
+      }
     }
     scheduleSend();
   }
 
-  private void addReport(Assignment assignment, WorkerMessage.Report report) {
+  private void addReport(WorkerMessage.Report report) {
     synchronized (this) {
-      if (tasks.remove(assignment.id()) == null) {
+      Assignment assignment = removeAssignment(report.assignmentId());
+      if (assignment == null) {
         return;
       }
       if (report.failure() == null) {
@@ -334,7 +336,7 @@ public final class Worker
                 List.copyOf(unsentInputSizes),
                 List.copyOf(unsentComputed),
                 List.copyOf(unsentReports.values()),
-                List.of(),
+                executor.getUsage().slotHolders(),
                 isDraining);
         needsRegistration = false;
         unsentInputSizes.clear();
@@ -348,12 +350,11 @@ public final class Worker
   private WorkerMessage.Registration createRegistration() {
     List<Assignment> pending = new ArrayList<>();
     List<Assignment> uploading = new ArrayList<>(unsentReports.keySet());
-    tasks
-        .values()
-        .forEach(task -> (task.hasReleasedSlot() ? uploading : pending).add(task.getAssignment()));
+    assignments.forEach(
+        (id, assignment) -> (computedIds.contains(id) ? uploading : pending).add(assignment));
     return new WorkerMessage.Registration(
-        resources.settings().name(),
-        resources.settings().slotCount(),
+        settings.name(),
+        settings.slotCount(),
         pending,
         uploading,
         new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS));
@@ -370,7 +371,7 @@ public final class Worker
 
     @Override
     public void receiveMessage(CoordinatorMessage message) {
-      applyMessage(this, message).forEach(Worker.this::startTask);
+      applyMessage(this, message);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.table.Environment;
-import java.nio.file.Path;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -19,7 +18,6 @@ import java.util.concurrent.Semaphore;
  */
 record WorkerResources(
     WorkerSettings settings,
-    Path scratchDirectory,
     RunnerCache runners,
     Executor slots,
     Semaphore fetchMegabytes,
@@ -45,13 +43,11 @@ record WorkerResources(
     }
   }
 
-  static WorkerResources of(
-      Environment environment, WorkerSettings settings, Path scratchDirectory) {
+  static WorkerResources of(Environment environment, WorkerSettings settings) {
     return new WorkerResources(
         settings,
-        scratchDirectory,
         new RunnerCache(
-            environment, scratchDirectory, settings.slotMemoryBytes(), settings.slotCount()),
+            environment, settings.scratchRoot(), settings.slotMemoryBytes(), settings.slotCount()),
         ThreadPools.createBoundedExecutor(
             "stagewrite-slot", settings.slotCount(), new PriorityQueue<>()),
         new Semaphore(settings.slotCount() * FETCH_MEGABYTES_PER_SLOT, true),

@@ -11,6 +11,7 @@ import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
+import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.Sleeper;
@@ -63,6 +64,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final List<URI> endpoints = new ArrayList<>();
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
   private final Map<Coordinator, CoordinatorServer> coordinatorServers = new HashMap<>();
+  private CallableProcess.Limits planningLimits;
   private ServerSettings serverSettings =
       new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
 
@@ -105,20 +107,26 @@ public final class ClusterFixture implements AutoCloseable {
     serverSettings = new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, certificate, privateKey);
   }
 
+  public void usePlanningProcess(CallableProcess.Limits limits) {
+    planningLimits = limits;
+  }
+
   public Coordinator startCoordinator() {
     return startCoordinator("_cluster", (operation, location) -> {});
   }
 
   public Coordinator startCoordinator(String stateName, RequestHook hook) {
     int port = findFreePort();
+    CoordinatorSettings settings =
+        new CoordinatorSettings(
+            createEnvironment(hook).store(),
+            getWarehouse().resolve(stateName),
+            "127.0.0.1:" + port,
+            JobLimits.NONE);
     Coordinator coordinator =
-        new Coordinator(
-            createEnvironment(hook),
-            new CoordinatorSettings(
-                createEnvironment(hook).store(),
-                getWarehouse().resolve(stateName),
-                "127.0.0.1:" + port,
-                JobLimits.NONE));
+        planningLimits == null
+            ? new Coordinator(createEnvironment(hook), settings)
+            : new Coordinator(createEnvironment(hook), settings, planningLimits);
     CoordinatorServer server =
         new CoordinatorServer(
             coordinator,
@@ -168,7 +176,15 @@ public final class ClusterFixture implements AutoCloseable {
   }
 
   public Worker startWorker(int slotCount, List<URI> coordinators, RequestHook hook) {
-    Worker worker = new Worker(createEnvironment(hook), createWorkerSettings(slotCount));
+    return connectWorker(
+        new Worker(createEnvironment(hook), createWorkerSettings(slotCount)), coordinators);
+  }
+
+  public Worker startWorkerWithProcesses(int slotCount) {
+    return connectWorker(new Worker(createWorkerSettings(slotCount)), endpoints);
+  }
+
+  private Worker connectWorker(Worker worker, List<URI> coordinators) {
     resources.push(worker);
     WorkerServer server =
         new WorkerServer(

@@ -18,8 +18,7 @@ class WorkerResourcesTest {
   private WorkerResources createResources(int slotCount) {
     return WorkerResources.of(
         Environment.of(new InMemoryObjectStore()),
-        WorkerSettings.of("worker", slotCount, directory),
-        directory);
+        WorkerSettings.of("worker", slotCount, directory));
   }
 
   @Test

@@ -85,6 +85,24 @@ public final class ScratchSpace implements AutoCloseable {
     }
   }
 
+  /** Deletes what dead processes have left below {@code root}. */
+  public static void deleteAbandonedSpaces(Path root) {
+    synchronized (OPEN_SPACES) {
+      try {
+        deleteAbandonedDirectories(root);
+      } catch (IOException e) {
+        LOGGER.debug("Cannot list {}", root, e);
+      }
+    }
+  }
+
+  /** Deletes all scratch files of this process, which is about to halt. */
+  public static void deleteOpenSpaces() {
+    synchronized (OPEN_SPACES) {
+      OPEN_SPACES.values().forEach(ScratchSpace::deleteSelf);
+    }
+  }
+
   static StagewriteException createFailure(Path root, IOException cause) {
     return new StagewriteException(
         ErrorCode.FAILURE, "Cannot create a scratch directory in " + root + ": " + cause, cause);

@@ -1,0 +1,119 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.process.CallableProcess;
+import dev.stagewrite.cluster.process.CallableProcess.ProcessEndedException;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryJobOpener;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.planner.QueryExplanation;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does everything that evaluates users' SQL in one long-lived {@link PlanningProcess}. When that
+ * dies, each of its requests is repeated in a process of its own, so only the culprit fails.
+ */
+final class ProcessBackend implements JobBackend {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessBackend.class);
+  private static final int ISOLATED_PROCESS_LIMIT = 2;
+
+  private final Environment environment;
+  private final CallableProcess.Limits limits;
+  private final Semaphore isolatedProcesses = new Semaphore(ISOLATED_PROCESS_LIMIT, true);
+  private CallableProcess sharedProcess;
+  private boolean isClosed;
+
+  ProcessBackend(Environment environment, CallableProcess.Limits limits) {
+    this.environment = environment;
+    this.limits = limits;
+    sharedProcess = new CallableProcess(PlanningProcess.class, limits);
+  }
+
+  @Override
+  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
+    PlanningProcess.Opened opened =
+        sendRequest(new PlanningProcess.Open(submission, slotCount), PlanningProcess.Opened.class);
+    QueryRequest query = submission.query();
+    Job job =
+        opened.hasJob()
+            ? Job.load(Table.at(environment, query.table()), query.jobId(), opened.state())
+            : null;
+    return new QueryJobOpener.Result(
+        new JobOpener.OpenedJob(opened.state(), job, opened.isNew()),
+        opened.isNew(),
+        opened.warnings());
+  }
+
+  @Override
+  public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+    return sendRequest(new PlanningProcess.Explain(request, slotCount), QueryExplanation.class);
+  }
+
+  @Override
+  public StageGraph loadGraph(Job job) {
+    return new QueryStageGraph(job);
+  }
+
+  @Override
+  public void checkStagedResult(Job job, Committer committer) {
+    if (!job.getPlan().producer().path("checks").isEmpty()) {
+      sendRequest(
+          new PlanningProcess.Check(new JobKey(job.getTable().getLocation(), job.getId())),
+          Boolean.class);
+    }
+  }
+
+  private <T> T sendRequest(PlanningProcess.Request request, Class<T> resultType) {
+    try {
+      try {
+        return getSharedProcess().callHandler(request, resultType);
+      } catch (ProcessEndedException e) {
+        getSharedProcess();
+        LOGGER.warn("The planning process {}", e.getMessage());
+        return sendIsolatedRequest(request, resultType);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StagewriteException(ErrorCode.FAILURE, "Planning was interrupted", e);
+    }
+  }
+
+  private <T> T sendIsolatedRequest(PlanningProcess.Request request, Class<T> resultType)
+      throws InterruptedException {
+    isolatedProcesses.acquire();
+    try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits)) {
+      return process.callHandler(request, resultType);
+    } catch (ProcessEndedException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT, "The process that planned only this query " + e.getMessage(), e);
+    } finally {
+      isolatedProcesses.release();
+    }
+  }
+
+  /** Replaces a process that has ended. */
+  private synchronized CallableProcess getSharedProcess() {
+    if (isClosed) {
+      throw StagewriteException.of(ErrorCode.FAILURE, "The coordinator is stopping");
+    }
+    if (sharedProcess.hasEnded()) {
+      sharedProcess = new CallableProcess(PlanningProcess.class, limits);
+    }
+    return sharedProcess;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    sharedProcess.close();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.stagewrite.cluster.worker;
+
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.cluster.process.ParentConnection;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.NativeLibraries;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+
+/** The entry point of a worker's child process, which runs a {@link LocalExecutor}. */
+final class EngineProcess {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+
+  private EngineProcess() {}
+
+  static List<String> toArguments(WorkerSettings settings) {
+    return List.of(
+        settings.name(),
+        String.valueOf(settings.slotCount()),
+        String.valueOf(settings.slotMemoryBytes()));
+  }
+
+  /** Takes the scratch directory, then the result of {@link #toArguments}. */
+  public static void main(String[] arguments) {
+    NativeLibraries.startLoading();
+    WorkerSettings settings =
+        new WorkerSettings(
+            arguments[1],
+            Integer.parseInt(arguments[2]),
+            Path.of(arguments[0]),
+            Long.parseLong(arguments[3]));
+    LocalExecutor executor =
+        new LocalExecutor(
+            Environment.fromVariables(System.getenv()), settings, ParentConnection::sendMessage);
+    ThreadPools.scheduleRepeatedly(
+        Executors.newSingleThreadScheduledExecutor(
+            Parallelism.createThreadFactory("stagewrite-heartbeat")),
+        HEARTBEAT_INTERVAL,
+        () -> ParentConnection.sendMessage(AttemptExecutor.Event.of(executor.getUsage())));
+    ParentConnection.receiveMessages(CoordinatorMessage.class, executor::applyMessage);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.stagewrite.cluster.worker;
+
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.table.Environment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs attempts on threads of this process. Thread-safe. */
+final class LocalExecutor implements AttemptExecutor {
+  private static final Duration RELEASE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final WorkerResources resources;
+  private final Consumer<Event> listener;
+  private final ExecutorService attemptThreads =
+      Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
+  private final ScheduledExecutorService releaserThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-releaser"));
+  private final Map<Long, AttemptTask> tasks = new HashMap<>();
+  private long nextSequenceNumber;
+
+  LocalExecutor(Environment environment, WorkerSettings settings, Consumer<Event> listener) {
+    this.listener = listener;
+    resources = WorkerResources.of(environment, settings);
+    ThreadPools.scheduleRepeatedly(
+        releaserThread, RELEASE_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
+  }
+
+  @Override
+  public synchronized void applyMessage(CoordinatorMessage message) {
+    if (!attemptThreads.isShutdown()) {
+      message.assignments().forEach(this::startTask);
+      message.cancelledIds().forEach(this::cancelTask);
+      message.endedPlans().forEach(resources.runners()::markEnded);
+    }
+  }
+
+  private void startTask(Assignment assignment) {
+    AttemptTask task =
+        new AttemptTask(
+            assignment,
+            (assignment.isUrgent() ? Long.MIN_VALUE : 0) + nextSequenceNumber++,
+            resources,
+            this::handleEvent);
+    // A slot is idle until this attempt is fetched, so prefetches must not compete with it.
+    if (tasks.size() < resources.settings().slotCount()) {
+      task.reserveFetchShare();
+    }
+    tasks.put(assignment.id(), task);
+    attemptThreads.execute(task::runAttempt);
+  }
+
+  private void cancelTask(long assignmentId) {
+    AttemptTask task = tasks.get(assignmentId);
+    if (task != null) {
+      attemptThreads.execute(task::cancelAttempt);
+    }
+  }
+
+  private void handleEvent(Event event) {
+    if (event.report() != null) {
+      synchronized (this) {
+        tasks.remove(event.report().assignmentId());
+      }
+    }
+    listener.accept(event);
+  }
+
+  @Override
+  public synchronized Usage getUsage() {
+    return new Usage(
+        tasks.values().stream().flatMap(task -> task.findOutputSize().stream()).toList(),
+        resources.runners().countEntries());
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      applyMessage(CoordinatorMessage.ofCancellation(List.copyOf(tasks.keySet())));
+      attemptThreads.shutdown();
+    }
+    releaserThread.shutdown();
+    try {
+      attemptThreads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      releaserThread.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    resources.runners().releaseIdleRunners(true);
+  }
+}

@@ -1,0 +1,317 @@
+package dev.stagewrite.cluster.worker;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.process.ChildProcess;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs attempts in one long-lived {@link EngineProcess}. A job that was computing when it crashed,
+ * or that ignored a cancellation, is a suspect and moves to a process of its own. The attempts of a
+ * dead process start again. See journal/engine-processes.md. Thread-safe.
+ */
+final class ProcessExecutor implements AttemptExecutor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessExecutor.class);
+
+  /** Timeouts count ticks, so that a pause of this process does not end them. */
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  private static final int CANCELLATION_TICKS = 12;
+
+  /** Applies while the attempt's job still runs, and a kill would cost other attempts' work. */
+  private static final int SHARED_CANCELLATION_TICKS = 40;
+
+  private static final int SILENCE_TICKS = 240;
+  private static final int SUSPICION_TICKS = 2400;
+
+  /** From this many crashes, an attempt does not run beside another that has as many. */
+  private static final int SERIAL_CRASH_COUNT = 2;
+
+  private final WorkerSettings settings;
+  private final Consumer<Event> listener;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Parallelism.createThreadFactory("stagewrite-supervisor"));
+
+  /** Oldest first. */
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+
+  /** By suspect job; the shared process has the empty key. */
+  private final Map<Optional<JobKey>, Child> children = new HashMap<>();
+
+  private final Map<JobKey, Long> suspicionEndTicks = new HashMap<>();
+  private long currentTick;
+  private boolean isClosed;
+
+  private static final class Attempt {
+    private Assignment assignment;
+
+    /** Null while the attempt waits in this process. */
+    private @Nullable Child child;
+
+    private String inputDescription = "not yet fetched";
+    private boolean holdsSlot;
+    private boolean isComputed;
+    private long outputBytes;
+    private int crashCount;
+    private @Nullable Long cancellationTick;
+    private boolean hasJobEnded;
+
+    Attempt(Assignment assignment) {
+      this.assignment = assignment;
+    }
+  }
+
+  private final class Child {
+    private final Optional<JobKey> suspect;
+    private final ChildProcess process;
+    private long lastEventTick = currentTick;
+    private int loadedJobCount;
+    private boolean isKilled;
+
+    Child(Optional<JobKey> suspect) {
+      this.suspect = suspect;
+      process =
+          new ChildProcess(
+              List.of(),
+              EngineProcess.class,
+              EngineProcess.toArguments(settings),
+              settings.scratchRoot(),
+              Event.class,
+              event -> {
+                recordEvent(this, event);
+                listener.accept(event);
+              },
+              exit -> handleExit(this, exit));
+    }
+
+    List<Attempt> listAttempts() {
+      return selectAttempts(attempt -> equals(attempt.child));
+    }
+
+    void killProcess() {
+      isKilled = true;
+      process.killProcess();
+    }
+  }
+
+  ProcessExecutor(WorkerSettings settings, Consumer<Event> listener) {
+    this.settings = settings;
+    this.listener = listener;
+    ThreadPools.scheduleRepeatedly(timer, TICK, this::superviseChildren);
+  }
+
+  @Override
+  public synchronized void applyMessage(CoordinatorMessage message) {
+    message
+        .assignments()
+        .forEach(assignment -> attempts.put(assignment.id(), new Attempt(assignment)));
+    for (long id : message.cancelledIds()) {
+      Attempt attempt = attempts.get(id);
+      if (attempt != null && attempt.cancellationTick == null) {
+        attempt.cancellationTick = currentTick;
+      }
+    }
+    if (!message.cancelledIds().isEmpty() || !message.endedPlans().isEmpty()) {
+      selectAttempts(attempt -> message.endedPlans().contains(attempt.assignment.plan()))
+          .forEach(attempt -> attempt.hasJobEnded = true);
+      CoordinatorMessage releases =
+          new CoordinatorMessage(
+              message.epoch(), List.of(), message.cancelledIds(), message.endedPlans());
+      children.values().forEach(child -> child.process.sendMessage(releases));
+    }
+    dispatchAttempts();
+  }
+
+  private List<Attempt> selectAttempts(Predicate<Attempt> condition) {
+    return attempts.values().stream().filter(condition).toList();
+  }
+
+  private void dispatchAttempts() {
+    selectAttempts(attempt -> attempt.child == null && !isClosed).stream()
+        .sorted(Comparator.comparing(attempt -> !attempt.assignment.isUrgent()))
+        .forEach(this::dispatchAttempt);
+  }
+
+  private void dispatchAttempt(Attempt attempt) {
+    if (attempt.cancellationTick != null) {
+      endAttempt(attempt, null);
+      return;
+    }
+    Optional<JobKey> suspect = findSuspect(attempt);
+    List<Attempt> active = selectAttempts(other -> other.child != null && !other.isComputed);
+    // One process limits its own slots, and prefetches. Several can only be limited from here.
+    if ((active.size() >= settings.slotCount()
+            && attempts.values().stream()
+                .anyMatch(other -> !other.isComputed && !findSuspect(other).equals(suspect)))
+        || (attempt.crashCount >= SERIAL_CRASH_COUNT
+            && active.stream().anyMatch(other -> other.crashCount >= SERIAL_CRASH_COUNT))) {
+      return;
+    }
+    try {
+      attempt.child = children.computeIfAbsent(suspect, Child::new);
+      attempt.child.process.sendMessage(
+          new CoordinatorMessage(0, List.of(attempt.assignment), List.of(), List.of()));
+    } catch (StagewriteException e) {
+      endAttempt(attempt, Failure.of(e));
+    }
+  }
+
+  /** Returns the key of the process in which the attempt runs or will run. */
+  private Optional<JobKey> findSuspect(Attempt attempt) {
+    return attempt.child != null
+        ? attempt.child.suspect
+        : Optional.of(attempt.assignment.plan().job()).filter(suspicionEndTicks::containsKey);
+  }
+
+  private void endAttempt(Attempt attempt, @Nullable Failure failure) {
+    attempts.remove(attempt.assignment.id());
+    Event event = Event.of(new WorkerMessage.Report(attempt.assignment.id(), null, failure, false));
+    ThreadPools.scheduleOnce(timer, Duration.ZERO, () -> listener.accept(event));
+  }
+
+  private synchronized void recordEvent(Child child, Event event) {
+    child.lastEventTick = currentTick;
+    Usage usage = event.usage();
+    Started started = event.started();
+    if (usage != null) {
+      child.loadedJobCount = usage.loadedJobCount();
+      usage
+          .slotHolders()
+          .forEach(
+              size ->
+                  updateAttempt(
+                      size.assignmentId(), attempt -> attempt.outputBytes = size.sizeBytes()));
+    } else if (started != null) {
+      updateAttempt(
+          started.assignmentId(),
+          attempt -> {
+            attempt.holdsSlot = true;
+            attempt.inputDescription = started.inputDescription();
+          });
+    } else if (event.computed() != null) {
+      updateAttempt(
+          event.computed().assignmentId(),
+          attempt -> {
+            attempt.holdsSlot = false;
+            attempt.isComputed = true;
+          });
+      dispatchAttempts();
+    } else if (event.report() != null) {
+      attempts.remove(event.report().assignmentId());
+      dispatchAttempts();
+    }
+  }
+
+  private void updateAttempt(long assignmentId, Consumer<Attempt> update) {
+    Optional.ofNullable(attempts.get(assignmentId)).ifPresent(update);
+  }
+
+  private synchronized void handleExit(Child child, String exit) {
+    children.remove(child.suspect);
+    List<Attempt> interrupted = child.listAttempts();
+    if (!child.isKilled) {
+      LOGGER.warn("An engine process with attemptCount={} ended with {}", interrupted.size(), exit);
+      List<Attempt> computing = interrupted.stream().filter(attempt -> attempt.holdsSlot).toList();
+      for (Attempt attempt : computing.isEmpty() ? interrupted : computing) {
+        addSuspicion(attempt);
+        attempt.crashCount++;
+        if (attempt.crashCount > SERIAL_CRASH_COUNT
+            || (child.suspect.isPresent() && computing.size() == 1)) {
+          String message =
+              "Batch %d (%s) crashed its process with %s"
+                  .formatted(attempt.assignment.batchIndex(), attempt.inputDescription, exit);
+          endAttempt(attempt, new Failure(ErrorCode.FAILURE, message));
+        }
+      }
+    }
+    for (Attempt attempt : interrupted) {
+      attempt.assignment = attempt.assignment.toRepetition();
+      attempt.child = null;
+      attempt.holdsSlot = false;
+      attempt.isComputed = false;
+      attempt.outputBytes = 0;
+    }
+    dispatchAttempts();
+  }
+
+  private void addSuspicion(Attempt attempt) {
+    suspicionEndTicks.put(attempt.assignment.plan().job(), currentTick + SUSPICION_TICKS);
+  }
+
+  private synchronized void superviseChildren() {
+    if (isClosed) {
+      return;
+    }
+    currentTick++;
+    suspicionEndTicks.values().removeIf(endTick -> endTick < currentTick);
+    for (Child child : children.values()) {
+      List<Attempt> running = child.listAttempts();
+      boolean hasOtherWork =
+          running.stream()
+              .anyMatch(attempt -> attempt.holdsSlot && attempt.cancellationTick == null);
+      for (Attempt attempt : running) {
+        int timeoutTicks =
+            hasOtherWork && !attempt.hasJobEnded ? SHARED_CANCELLATION_TICKS : CANCELLATION_TICKS;
+        if (attempt.holdsSlot
+            && attempt.cancellationTick != null
+            && currentTick - attempt.cancellationTick > timeoutTicks) {
+          LOGGER.warn(
+              "{} ignores its cancellation; killing its engine process",
+              attempt.assignment.describeBatch());
+          addSuspicion(attempt);
+          child.killProcess();
+        }
+      }
+      if (currentTick - child.lastEventTick > SILENCE_TICKS) {
+        child.process.killProcess();
+      } else if (child.suspect.isPresent() && running.isEmpty() && child.loadedJobCount == 0) {
+        child.killProcess();
+      }
+    }
+    children.computeIfAbsent(Optional.empty(), Child::new);
+  }
+
+  @Override
+  public synchronized Usage getUsage() {
+    return new Usage(
+        selectAttempts(attempt -> attempt.holdsSlot).stream()
+            .map(
+                attempt ->
+                    new WorkerMessage.OutputSize(attempt.assignment.id(), attempt.outputBytes))
+            .toList(),
+        children.values().stream().mapToInt(child -> child.loadedJobCount).sum());
+  }
+
+  @Override
+  public void close() {
+    List<Child> remaining;
+    synchronized (this) {
+      isClosed = true;
+      remaining = List.copyOf(children.values());
+      remaining.forEach(Child::killProcess);
+    }
+    timer.shutdownNow();
+    remaining.forEach(child -> child.process.close());
+  }
+}
