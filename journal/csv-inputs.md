@@ -47,3 +47,19 @@ Three further rules were released, and each lost a row in `CsvHeaderTest`, so th
 
 A headerless file whose only non-numeric value in a column is another word, in its first row, is still read as having a header.
 Without that rule, `SELECT *` into a new table would refuse every CSV file.
+
+## Leaving DuckDB's reader
+
+With a fixed dialect it still published 1 of 1,002 rows after an unclosed quote, and it cannot tell `"8471.30"` from `8471.30`.
+
+| Option | Result |
+|---|---|
+| Keep it, with a sentinel row and a marker in quoted cells | Two workarounds around the library |
+| Commons CSV or Jackson | Neither exposes whether a cell was quoted |
+| FastCSV (chosen) | Reports quotes and unclosed quotes. Spark's `\"` is translated to `""` first |
+
+Formats are detected for each file, since `1.250` beside another file's `12,5` had become 1250. Only a column that the query reads is
+refused as ambiguous, so an `n/a` in an unused column stops no job.
+
+The guess was that explicit options would shrink the code. It grew from 704 to about 1,100 lines: the options, formats for each file,
+spreadsheet times, gzip and directory columns outweigh the SQL text that was removed.

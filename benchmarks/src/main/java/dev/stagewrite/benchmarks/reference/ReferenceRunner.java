@@ -174,6 +174,7 @@ public final class ReferenceRunner {
   }
 
   private static double readCpuSeconds(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1000.0
+        + process.children().mapToDouble(ReferenceRunner::readCpuSeconds).sum();
   }
 }

@@ -62,20 +62,27 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   @Mixin private LimitOptions defaultLimits;
 
+  /** For the launcher's training run, which must load every class in one JVM. */
+  @Option(names = "--in-process", hidden = true)
+  private boolean isInProcess;
+
   @Override
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
     Environment environment = Environment.fromVariables(System.getenv());
+    CoordinatorSettings coordinatorSettings =
+        new CoordinatorSettings(
+            ObjectStores.createUnrestrictedStore(System.getenv()),
+            Location.parse(state),
+            listen.getNodeName(port),
+            defaultLimits.toLimits());
+    CallableProcess.Limits planningLimits =
+        new CallableProcess.Limits(
+            Units.parseSize(planningMemory), Units.parseDuration(planningTimeout));
     Coordinator coordinator =
-        new Coordinator(
-            environment,
-            new CoordinatorSettings(
-                ObjectStores.createUnrestrictedStore(System.getenv()),
-                Location.parse(state),
-                listen.getNodeName(port),
-                defaultLimits.toLimits()),
-            new CallableProcess.Limits(
-                Units.parseSize(planningMemory), Units.parseDuration(planningTimeout)));
+        isInProcess
+            ? new Coordinator(environment, coordinatorSettings)
+            : new Coordinator(environment, coordinatorSettings, planningLimits);
     TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
     CoordinatorServer server =

@@ -7,6 +7,7 @@ import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +64,10 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "How long running batches may take after SIGTERM (default 25s).")
   private String drainTimeout = "25s";
 
+  /** For the launcher's training run, which must load every class in one JVM. */
+  @Option(names = "--in-process", hidden = true)
+  private boolean isInProcess;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterAccess access =
@@ -78,7 +83,10 @@ public final class WorkerCommand implements Callable<Integer> {
         slotMemory == null
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
-    Worker worker = new Worker(settings);
+    Worker worker =
+        isInProcess
+            ? new Worker(Environment.fromVariables(System.getenv()), settings)
+            : new Worker(settings);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(

@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 
@@ -30,7 +31,11 @@ final class TrainingRun {
     ThreadFactory threads = Parallelism.createThreadFactory("training");
     for (Node node :
         Json.decodeValue(Files.readAllBytes(descriptionFile), ClusterDescription.class).nodes()) {
-      threads.newThread(() -> Main.runCommand(node.arguments().toArray(String[]::new))).start();
+      List<String> nodeArguments = new ArrayList<>(node.arguments());
+      if (!node.role().equals("store")) {
+        nodeArguments.add("--in-process");
+      }
+      threads.newThread(() -> Main.runCommand(nodeArguments.toArray(String[]::new))).start();
     }
     Location input = Location.of(descriptionFile.resolveSibling("input"));
     Workload.generateInputs(Environment.fromVariables(System.getenv()), input, 1, 1000);

@@ -363,37 +363,13 @@ class ClusterTest {
   }
 
   @Test
-  void runsBatchOfLostWorkerInChildProcess() {
+  void runsBatchOfLostWorkerWithoutANewProcess() {
     CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
     UploadGate uploads = new UploadGate(Integer.MAX_VALUE);
     cluster.startWorker(1, cluster.getEndpoints(), uploads);
     client.join();
-    assertThat(uploads.startedCount).hasValue(0);
+    assertThat(uploads.startedCount).hasValue(1);
     cluster.assertAllRowsOnce("result", 1);
-  }
-
-  @Test
-  void batchThatCrashesEveryProcessFailsItsJobAndSparesTheWorker() {
-    CompletableFuture<JobProgress> client = startJobThatLosesItsWorker();
-    cluster.startWorker(1);
-    waitUntil(
-        () -> {
-          ProcessHandle.current()
-              .children()
-              .filter(
-                  child ->
-                      child
-                          .info()
-                          .commandLine()
-                          .orElse("")
-                          .contains(directory.getFileName() + "/scratch"))
-              .forEach(ProcessHandle::destroyForcibly);
-          return client.isDone();
-        });
-    assertThatThrownBy(client::join)
-        .hasMessageContainingAll("Batch 0", "000.parquet", "exitCode=137");
-    assertThat(startJob(JobSubmission.of(cluster.createRequest("other", 2))).join().rowCount())
-        .isEqualTo(20);
   }
 
   @Test

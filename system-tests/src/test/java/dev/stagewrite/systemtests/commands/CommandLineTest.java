@@ -202,7 +202,9 @@ class CommandLineTest {
       assertRefusal(runClient("--partition-by absent"), 2, "absent");
       assertRefusal(runClient("--check 'FROM t'"), 6, "FROM t");
       for (Node node : LocalCluster.open(directory.resolve("cluster")).getNodes("worker")) {
-        assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/maps")))
+        long enginePid =
+            ProcessHandle.of(node.pid()).orElseThrow().children().findFirst().orElseThrow().pid();
+        assertThat(Files.readString(Path.of("/proc/" + enginePid + "/maps")))
             .contains("/libduckdb_java.so_", "/libsnappyjava.so");
       }
       assertThat(runClient("--help").output()).contains("Example:");
