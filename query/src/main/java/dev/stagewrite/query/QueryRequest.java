@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  *     the query allows that; null means true
  * @param where the condition of an overwrite, delete or compaction that replaces only some rows
  * @param keys the key columns of an upsert
+ * @param csvOptions the {@code KEY=VALUE} options of CSV inputs, by input name
+ * @param parameters the text of each {@code $NAME} in the SQL, the condition and the checks
  */
 public record QueryRequest(
     String jobId,
@@ -53,7 +55,9 @@ public record QueryRequest(
     @Nullable Long broadcastLimitBytes,
     @Nullable Boolean isAdaptive,
     @Nullable String where,
-    List<String> keys) {
+    List<String> keys,
+    Map<String, List<String>> csvOptions,
+    Map<String, String> parameters) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -71,6 +75,13 @@ public record QueryRequest(
     // A client of release 0.1.0 sends no properties.
     properties = properties == null ? Map.of() : Map.copyOf(properties);
     keys = keys == null ? List.of() : List.copyOf(keys);
+    csvOptions = csvOptions == null ? Map.of() : Map.copyOf(csvOptions);
+    parameters = parameters == null ? Map.of() : Map.copyOf(parameters);
+    if (!inputs.keySet().containsAll(csvOptions.keySet())) {
+      throw StagewriteException.ofInvalidInput(
+          "CSV options are given for %s, but the inputs are %s",
+          csvOptions.keySet(), inputs.keySet());
+    }
     mode = mode == WriteMode.OVERWRITE && where != null ? WriteMode.OVERWRITE_WHERE : mode;
     TableProperties.checkChanges(properties);
     if (batchSizeBytes != null && batchSizeBytes < 0) {
@@ -103,7 +114,9 @@ public record QueryRequest(
         null,
         null,
         null,
-        List.of());
+        List.of(),
+        Map.of(),
+        Map.of());
   }
 
   /** Returns a request that removes the rows which satisfy {@code condition}. */
@@ -119,6 +132,16 @@ public record QueryRequest(
   /** Returns a copy with another {@code sql}. */
   public QueryRequest withSql(String value) {
     return copyWith(options -> options.sql = value);
+  }
+
+  /** Returns a copy with other {@code csvOptions}. */
+  public QueryRequest withCsvOptions(Map<String, List<String>> value) {
+    return copyWith(options -> options.csvOptions = value);
+  }
+
+  /** Returns a copy with other {@code parameters}. */
+  public QueryRequest withParameters(Map<String, String> value) {
+    return copyWith(options -> options.parameters = value);
   }
 
   /** Returns a copy with another {@code where}. */
@@ -228,6 +251,8 @@ public record QueryRequest(
     private String sql = sql();
     private @Nullable String where = where();
     private List<String> keys = keys();
+    private Map<String, List<String>> csvOptions = csvOptions();
+    private Map<String, String> parameters = parameters();
     private WriteMode mode = mode();
     private List<String> partitionBy = partitionBy();
     private @Nullable Long batchSizeBytes = batchSizeBytes();
@@ -258,7 +283,9 @@ public record QueryRequest(
           broadcastLimitBytes,
           isAdaptive,
           where,
-          keys);
+          keys,
+          csvOptions,
+          parameters);
     }
   }
 
@@ -292,6 +319,8 @@ public record QueryRequest(
     if (!keys.isEmpty()) {
       options.put("key", encodeOption(keys));
     }
+    csvOptions.forEach((name, values) -> options.put("csv-option " + name, encodeOption(values)));
+    parameters.forEach((name, value) -> options.put("parameter " + name, value));
     if (sortBy != null) {
       options.put("sort-by", sortBy);
     }

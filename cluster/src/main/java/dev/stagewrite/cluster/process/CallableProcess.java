@@ -63,7 +63,7 @@ public final class CallableProcess implements AutoCloseable {
     this.limits = limits;
     process =
         new ChildProcess(
-            List.of("-Xmx" + (limits.memoryBytes() / 2 >> 20) + "m"),
+            List.of("-Xmx" + ((limits.memoryBytes() / 2) >> 20) + "m"),
             mainClass,
             List.of(),
             ScratchSpace.chooseRoot(ScratchDirectory.getDefaultRoot(), REQUIRED_SCRATCH_BYTES),

@@ -65,7 +65,6 @@ public final class Worker
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private @Nullable Link activeLink;
   private long activeEpoch;
-  private long nextSequenceNumber;
   private boolean needsRegistration;
   private boolean isDraining;
   private long stagedAttemptCount;
