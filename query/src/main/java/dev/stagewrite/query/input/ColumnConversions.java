@@ -97,9 +97,8 @@ final class ColumnConversions {
         });
   }
 
-  /** Returns whether a column's values differ from the stored ones by more than a cast. */
-  boolean isComputed(String name) {
-    return computedNames.contains(name);
+  boolean isUnconverted(String name, SqlType storedType) {
+    return storedType.equals(typesByName.get(name)) && !computedNames.contains(name);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.type.SqlType;
+import java.util.stream.Stream;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
@@ -71,11 +73,14 @@ public final class FetchedInput implements AutoCloseable {
     return addPlaceholders(conversions.formatSelect(functionSql, unconvertedColumns));
   }
 
-  /** Returns the input's filters that also hold for the stored values. */
-  public List<RangeFilter> listFilters() {
-    return RangeFilter.parseFilters(input.filters(), input.columns()).stream()
-        .filter(filter -> !conversions.isComputed(filter.column().name()))
-        .toList();
+  /** Returns the conjunction of the input's filters and {@code addedFilters}. */
+  public RowPredicate createPredicate(List<InputFilter> addedFilters) {
+    return RowPredicate.parseFilters(Stream.concat(input.filters().stream(), addedFilters.stream()).toList(), input.columns());
+  }
+
+  /** Returns whether the values of a local file's column of {@code storedType} are the input's. */
+  public boolean isUnconverted(String columnName, SqlType storedType) {
+    return conversions.isUnconverted(columnName, storedType);
   }
 
   /**

@@ -27,13 +27,13 @@ final class FileSelector {
   private final PinnedInput input;
   private final boolean hasDeletes;
   private final ColumnConversions conversions;
-  private final List<RangeFilter> filters;
+  private final RowPredicate predicate;
 
   FileSelector(PinnedInput input, ColumnConversions conversions) {
     this.input = input;
     hasDeletes = input.files().stream().anyMatch(file -> file.deletes() != null);
     this.conversions = conversions;
-    this.filters = RangeFilter.parseFilters(input.filters(), input.columns());
+    predicate = RowPredicate.parseFilters(input.filters(), input.columns());
   }
 
   /** Returns empty if no row group is needed. */
@@ -133,13 +133,11 @@ final class FileSelector {
   }
 
   private boolean mayMatch(RowGroup rowGroup, Map<String, ParquetField> fieldsByName) {
-    for (RangeFilter filter : filters) {
-      ParquetField field = fieldsByName.get(SqlTypes.foldName(filter.column().name()));
-      if (field != null && !filter.mayMatch(ValueRange.of(field, rowGroup))) {
-        return false;
-      }
-    }
-    return true;
+    return predicate.mayMatch(
+        column -> {
+          ParquetField field = fieldsByName.get(SqlTypes.foldName(column.name()));
+          return field == null ? ValueRange.UNKNOWN : ValueRange.of(field, rowGroup);
+        });
   }
 
   private ParquetField adaptField(InputFile file, ParquetField field) {

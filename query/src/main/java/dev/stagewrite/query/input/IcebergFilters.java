@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -19,44 +21,68 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /**
- * Converts filters to an Iceberg expression, which prunes by partition transforms and column
+ * Converts a predicate to an Iceberg expression, which prunes by partition transforms and column
  * bounds.
  */
 final class IcebergFilters {
   private IcebergFilters() {}
 
-  static Expression toExpression(
-      List<RangeFilter> filters, Schema schema, List<PartitionSpec> specs) {
-    Expression conjunction = Expressions.alwaysTrue();
-    for (RangeFilter filter : filters) {
-      String name = filter.column().name();
-      Type type = schema.asStruct().fieldType(name);
-      // Iceberg takes a dot for a nested field, and orders -0.0 before 0.0.
-      boolean hasZero =
-          RangeFilter.isFloatingPoint(filter.column())
-              && filter.values().stream().anyMatch(value -> ((BigDecimal) value).signum() == 0);
-      if (!name.contains(".")
-          && type.isPrimitiveType()
-          && !hasZero
-          && !mayOverflow(filter, schema, specs)) {
-        conjunction = Expressions.and(conjunction, toPredicate(filter, type));
+  static Expression toExpression(RowPredicate predicate, Schema schema, List<PartitionSpec> specs) {
+    if (predicate instanceof RowPredicate.Membership membership) {
+      try {
+        return toExpression(membership, schema.asStruct().field(membership.column().name()), specs);
+      } catch (ArithmeticException e) {
+        return Expressions.alwaysTrue();
       }
     }
-    return conjunction;
+    if (predicate instanceof RowPredicate.Or disjunction) {
+      return disjunction.operands().stream().map(operand -> toExpression(operand, schema, specs)).reduce(Expressions.alwaysFalse(), Expressions::or);
+    }
+    return predicate.listConjuncts().stream().map(operand -> toExpression(operand, schema, specs)).reduce(Expressions.alwaysTrue(), Expressions::and);
+  }
+
+  private static Expression toExpression(RowPredicate.Membership membership, Types.NestedField column, List<PartitionSpec> specs) {
+    String name = column.name();
+    Type type = column.type();
+    // Iceberg takes a dot for a nested field, and its bounds omit NaN.
+    if (name.contains(".") || !type.isPrimitiveType() || membership.acceptsNan()) {
+      return Expressions.alwaysTrue();
+    }
+    Expression alternatives = membership.values().hasNull() ? Expressions.isNull(name) : Expressions.alwaysFalse();
+    List<Object> points = new ArrayList<>();
+    for (ValueSet.Interval interval : membership.values().intervals()) {
+      if (interval.isPoint()) {
+        points.add(toValue(type, requireNonNull(interval.lower())));
+      } else {
+        alternatives = Expressions.or(alternatives, toExpression(interval, column, specs));
+      }
+    }
+    return points.isEmpty() ? alternatives : Expressions.or(alternatives, Expressions.in(name, points));
+  }
+
+  private static Expression toExpression(ValueSet.Interval interval, Types.NestedField column, List<PartitionSpec> specs) {
+    String name = column.name();
+    Expression limits = Expressions.notNull(name);
+    if (interval.lower() != null) {
+      Object value = toValue(column.type(), interval.lower());
+      UnboundPredicate<?> limit = interval.includesLower() ? Expressions.greaterThanOrEqual(name, value) : Expressions.greaterThan(name, value);
+      limits = mayOverflow(column, limit.literal(), specs) ? limits : limit;
+    }
+    if (interval.upper() != null) {
+      Object value = toValue(column.type(), interval.upper());
+      limits = Expressions.and(limits, interval.includesUpper() ? Expressions.lessThanOrEqual(name, value) : Expressions.lessThan(name, value));
+    }
+    return limits;
   }
 
   /** Iceberg truncates a lower limit near the lowest integer to a positive one. */
-  private static boolean mayOverflow(RangeFilter filter, Schema schema, List<PartitionSpec> specs) {
-    Types.NestedField column = schema.asStruct().field(filter.column().name());
+  private static boolean mayOverflow(Types.NestedField column, Literal<?> limit, List<PartitionSpec> specs) {
     return (column.type() instanceof Types.IntegerType || column.type() instanceof Types.LongType)
-        && toPredicate(filter, column.type()) instanceof UnboundPredicate<?> predicate
-        && (predicate.op() == Expression.Operation.GT
-            || predicate.op() == Expression.Operation.GT_EQ)
         && specs.stream()
             .flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream())
             .map(PartitionField::transform)
             .filter(Transform::preservesOrder)
-            .anyMatch(transform -> isIncreased(transform, column.type(), predicate.literal()));
+            .anyMatch(transform -> isIncreased(transform, column.type(), limit));
   }
 
   private static <S> boolean isIncreased(Transform<S, ?> transform, Type type, Literal<?> limit) {
@@ -78,29 +104,13 @@ final class IcebergFilters {
                     && bound.getValue().remaining() == Integer.BYTES);
   }
 
-  private static Expression toPredicate(RangeFilter filter, Type type) {
-    List<Object> values;
-    try {
-      values = filter.values().stream().map(value -> toValue(type, value)).toList();
-    } catch (ArithmeticException e) {
-      return Expressions.alwaysTrue();
-    }
-    String name = filter.column().name();
-    return switch (filter.operator()) {
-      case EQ, IN -> Expressions.in(name, values);
-      case LT -> Expressions.lessThan(name, values.get(0));
-      case LE -> Expressions.lessThanOrEqual(name, values.get(0));
-      case GT -> Expressions.greaterThan(name, values.get(0));
-      case GE -> Expressions.greaterThanOrEqual(name, values.get(0));
-      case IS_NULL -> Expressions.isNull(name);
-      case IS_NOT_NULL -> Expressions.notNull(name);
-    };
-  }
-
   /** Throws {@link ArithmeticException} if {@code type} cannot hold the value exactly. */
   private static Object toValue(Type type, Object value) {
     if (!(value instanceof BigDecimal number)) {
       return new String((byte[]) value, UTF_8);
+    }
+    if (number.signum() == 0 && (type instanceof Types.FloatType || type instanceof Types.DoubleType)) {
+      throw new ArithmeticException("Iceberg orders -0.0 before 0.0");
     }
     return switch (type.typeId()) {
       case INTEGER -> Integer.valueOf(number.intValueExact());

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.query.type.SqlType;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
@@ -228,7 +229,7 @@ public final class IcebergSource implements InputSource {
             .toList();
     // 0.0 and -0.0 are one key in SQL and two partitions.
     return columns.stream()
-        .filter(column -> !RangeFilter.isFloatingPoint(column))
+        .filter(column -> !SqlType.parse(column.type()).isFloatingPoint())
         .map(Column::name)
         .filter(
             column ->
@@ -267,7 +268,7 @@ public final class IcebergSource implements InputSource {
   public PinnedInput pinInput(List<InputFilter> filters) {
     Expression filter =
         IcebergFilters.toExpression(
-            RangeFilter.parseFilters(filters, columns), schema, metadata.specs());
+            RowPredicate.parseFilters(filters, columns), schema, metadata.specs());
     Map<Integer, PartitionSpec> specs = new HashMap<>();
     manifests.forEach(
         manifest ->

@@ -284,7 +284,7 @@ public final class ParquetSource implements InputSource {
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
-    List<RangeFilter> rangeFilters = RangeFilter.parseFilters(filters, getColumns());
+    RowPredicate predicate = RowPredicate.parseFilters(filters, getColumns());
     return new PinnedInput(
         name,
         getColumns(),
@@ -292,8 +292,7 @@ public final class ParquetSource implements InputSource {
             .filter(
                 file ->
                     file.rowCount() > 0
-                        && rangeFilters.stream()
-                            .allMatch(filter -> filter.mayMatch(getRange(file, filter.column()))))
+                        && predicate.mayMatch(column -> getRange(file, column)))
             .map(DescribedFile::file)
             .toList(),
         filters,

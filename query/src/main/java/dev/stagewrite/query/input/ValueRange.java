@@ -26,7 +26,7 @@ public record ValueRange(
 
   /** Returns the range of a column whose only value is the cast of {@code text} to its type. */
   static ValueRange ofConstant(String type, @Nullable String text) {
-    Object value = text == null ? null : RangeFilter.parseValue(type, text);
+    Object value = text == null ? null : ValueText.parseValue(SqlType.parse(type), text);
     return text == null ? ALL_NULL : new ValueRange(value, value, false, true);
   }
 
@@ -43,6 +43,12 @@ public record ValueRange(
         decodeBound(leaf, statistics.getMax_value()),
         !statistics.isSetNull_count() || statistics.getNull_count() != 0,
         !statistics.isSetNull_count() || statistics.getNull_count() != rowGroup.getNum_rows());
+  }
+
+  /** Drops bounds that are numbers where {@code type} is text, or the reverse. */
+  ValueRange restrictTo(SqlType type) {
+    Object bound = lower == null ? upper : lower;
+    return bound == null || (bound instanceof byte[]) == (type.getKind() == SqlType.Kind.VARCHAR) ? this : new ValueRange(null, null, mayHaveNull, mayHaveValue);
   }
 
   /** Returns a range that covers both ranges. */

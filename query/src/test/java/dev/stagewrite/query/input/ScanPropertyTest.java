@@ -154,13 +154,16 @@ class ScanPropertyTest extends InputTestBase {
         Column column = chooseElement(random, columns);
         InputFilter filter = chooseFilter(unfiltered, column, random);
         filters.add(filter);
-        condition.add(formatCondition(filter, column));
+        condition.add(filter.formatCondition());
       }
     }
   }
 
   private InputFilter chooseFilter(FetchedInput input, Column column, Random random) {
     Operator operator = chooseElement(random, List.of(Operator.values()));
+    if (operator == Operator.AND || operator == Operator.OR) {
+      return InputFilter.combineFilters(operator, List.of(chooseFilter(input, column, random), chooseFilter(input, column, random)));
+    }
     if (operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
       return new InputFilter(column.name(), operator, List.of());
     }
@@ -175,22 +178,6 @@ class ScanPropertyTest extends InputTestBase {
                     operator == Operator.IN ? 4 : 1),
             row -> row.getString(1));
     return new InputFilter(column.name(), values.isEmpty() ? Operator.IS_NULL : operator, values);
-  }
-
-  private static String formatCondition(InputFilter filter, Column column) {
-    String values =
-        filter.values().stream()
-            .map(value -> Sql.quoteLiteral(value) + "::" + column.type())
-            .collect(Collectors.joining(", ", "(", ")"));
-    return column.name()
-        + switch (filter.operator()) {
-          case EQ, IN -> " IN " + values;
-          case LT -> " < " + values;
-          case LE -> " <= " + values;
-          case GT -> " > " + values;
-          case GE -> " >= " + values;
-          case IS_NULL, IS_NOT_NULL -> " " + filter.operator().name().replace('_', ' ');
-        };
   }
 
   @Test

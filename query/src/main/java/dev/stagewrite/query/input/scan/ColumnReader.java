@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.ValueSet;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -52,7 +54,7 @@ final class ColumnReader implements AutoCloseable {
       PageDecompressor decompressor,
       ScanFile file,
       int columnIndex,
-      List<RowFilter> filters) {
+      Map<String, ValueSet> filters) {
     column = file.getColumns().get(columnIndex);
     pages = file.getPages(columnIndex);
     filter = new ColumnFilter(column, filters);

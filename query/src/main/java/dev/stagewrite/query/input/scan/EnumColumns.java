@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -71,7 +72,7 @@ public record EnumColumns(Set<String> names, List<String> labels) {
         ScanColumn column = file.getColumns().get(index);
         if (column.isString() && candidateNames.contains(column.getName())) {
           try (ColumnReader reader =
-              new ColumnReader(channel, decompressor, file, index, List.of())) {
+              new ColumnReader(channel, decompressor, file, index, Map.of())) {
             Set<String> values = readValues(reader, file.getPages(index), file.getRowCount());
             if (!values.isEmpty() && labels.size() + values.size() <= MAXIMUM_LABEL_COUNT) {
               names.add(column.getName());

@@ -1,35 +1,41 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.RowPredicate;
+import dev.stagewrite.query.input.ValueSet;
+import java.util.stream.Collectors;
+import dev.stagewrite.query.input.InputFilter;
+import java.util.Map;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFilter.Operator;
-import dev.stagewrite.query.input.RangeFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** An input as the {@link ScanFunction} reads it. */
-public record FunctionScan(FetchedInput input, ScanFile file, List<RowFilter> filters) {
+/**
+ * An input as the {@link ScanFunction} reads it.
+ *
+ * @param filters the values that the query accepts, by column name
+ */
+public record FunctionScan(FetchedInput input, ScanFile file, Map<String, ValueSet> filters) {
   /**
    * Returns the scan of {@code input}, if that is one local file that the function supports.
    *
    * @param addedFilters conditions that the query applies beside those of the input
    */
-  public static Optional<FunctionScan> findScan(FetchedInput input, List<RowFilter> addedFilters) {
-    List<RowFilter> filters = new ArrayList<>(addedFilters);
-    for (RangeFilter filter : input.listFilters()) {
-      filters.add(
-          new RowFilter(
-              filter.column(),
-              filter.operator(),
-              filter.values(),
-              filter.operator() == Operator.IS_NULL));
-    }
+  public static Optional<FunctionScan> findScan(FetchedInput input, List<InputFilter> addedFilters) {
     FetchedInput.LocalFile local = input.findOnlyFile().orElse(null);
     if (local == null) {
       return Optional.empty();
     }
-    return ScanFile.indexPages(local).map(file -> new FunctionScan(input, file, filters));
+    return ScanFile.indexPages(local).map(file -> new FunctionScan(input, file, findFilters(input, file, addedFilters)));
+  }
+
+  private static Map<String, ValueSet> findFilters(FetchedInput input, ScanFile file, List<InputFilter> addedFilters) {
+    RowPredicate predicate = input.createPredicate(addedFilters);
+    return file.getColumns().stream()
+        .filter(column -> input.isUnconverted(column.getName(), column.getSqlType()))
+        .collect(Collectors.toMap(ScanColumn::getName, column -> predicate.getValues(column.getName())));
   }
 
   /**

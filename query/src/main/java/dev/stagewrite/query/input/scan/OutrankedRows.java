@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import java.util.Map;
 import dev.stagewrite.query.input.FirstRankWindow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,14 +36,14 @@ public final class OutrankedRows {
     if (columnIndexes.contains(-1)
         || file.getRowCount() >= Integer.MAX_VALUE
         || !ORDER_TYPE_PATTERN.matcher(orderType).matches()
-        || !orderType.equals(file.getColumns().get(columnIndexes.get(0)).formatSqlType())) {
+        || !orderType.equals(file.getColumns().get(columnIndexes.get(0)).getSqlType().toString())) {
       return;
     }
     try (FileChannel channel = FileChannel.open(file.getPath());
         PageDecompressor decompressor = new PageDecompressor()) {
       List<ColumnReader> readers =
           columnIndexes.stream()
-              .map(index -> new ColumnReader(channel, decompressor, file, index, List.of()))
+              .map(index -> new ColumnReader(channel, decompressor, file, index, Map.of()))
               .toList();
       try {
         markRows(file, readers, window.isDescending());

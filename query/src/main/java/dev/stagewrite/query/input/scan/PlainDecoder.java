@@ -135,7 +135,7 @@ final class PlainDecoder implements ValueDecoder {
       } else if (high == low >> 63 && low == low << unusedBits >> unusedBits) {
         words[index] = low;
       } else {
-        throw new IOException("a value is out of range for " + column.formatSqlType());
+        throw new IOException("a value is out of range for " + column.getSqlType());
       }
     }
   }

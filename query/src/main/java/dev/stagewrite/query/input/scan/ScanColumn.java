@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.type.SqlType;
 import java.sql.SQLException;
 import java.util.Optional;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -132,11 +133,11 @@ record ScanColumn(SchemaElement element, DuckDBColumnType type) {
     };
   }
 
-  String formatSqlType() {
+  SqlType getSqlType() {
     return switch (type) {
-      case DECIMAL -> "DECIMAL(" + element.getPrecision() + "," + element.getScale() + ")";
-      case TIMESTAMP_WITH_TIME_ZONE -> "TIMESTAMP WITH TIME ZONE";
-      default -> type.name();
+      case DECIMAL -> SqlType.ofDecimal(element.getPrecision(), element.getScale());
+      case TIMESTAMP_WITH_TIME_ZONE -> SqlType.TIMESTAMPTZ;
+      default -> SqlType.parse(type.name());
     };
   }
 

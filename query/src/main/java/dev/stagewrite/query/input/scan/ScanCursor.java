@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.ValueSet;
+import java.util.Map;
 import dev.stagewrite.query.engine.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,7 +45,7 @@ final class ScanCursor implements AutoCloseable {
   /** The reader that a failure is attributed to. */
   private ColumnReader activeReader;
 
-  ScanCursor(ScanFile file, List<RowFilter> filters, PageDecompressor decompressor)
+  ScanCursor(ScanFile file, Map<String, ValueSet> filters, PageDecompressor decompressor)
       throws IOException {
     channel = FileChannel.open(file.getPath());
     rowCount = file.getRowCount();

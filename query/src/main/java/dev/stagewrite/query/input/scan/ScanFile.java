@@ -1,5 +1,8 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.ValueSet;
+import java.util.HashMap;
+import java.util.Map;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
@@ -201,7 +204,7 @@ public final class ScanFile {
    * columns must be ENUMs, or it must apply a filter. Its Snappy library is the slower one, which
    * of all filters only IN makes up for, because DuckDB's reader applies those to no single row.
    */
-  public boolean isFasterThanDuckDb(List<RowFilter> filters) {
+  public boolean isFasterThanDuckDb(Map<String, ValueSet> filters) {
     if (4 * enumColumns.names().size() >= columns.size()) {
       return true;
     }
@@ -209,8 +212,8 @@ public final class ScanFile {
         pagesByColumn.stream()
             .flatMap(List::stream)
             .anyMatch(page -> page.codec() == CompressionCodec.SNAPPY);
-    List<RowFilter> decisiveFilters =
-        filters.stream().filter(filter -> !hasSnappy || filter.operator() == Operator.IN).toList();
+    Map<String, ValueSet> decisiveFilters = new HashMap<>(filters);
+    decisiveFilters.values().removeIf(values -> hasSnappy && values.intervals().size() < 2);
     return columns.stream()
         .anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
   }

@@ -1,5 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.ValueSet;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
@@ -34,7 +36,7 @@ public final class ScanFunction implements AutoCloseable {
   private final List<ScanCursor> cursors = new ArrayList<>();
   private @Nullable ScanFile file;
   private @Nullable DuckDBLogicalType enumType;
-  private List<RowFilter> filters = List.of();
+  private Map<String, ValueSet> filters = Map.of();
 
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private @Nullable StagewriteException failure;
@@ -53,7 +55,7 @@ public final class ScanFunction implements AutoCloseable {
    * Runs {@code statements}, in which the function returns the rows of {@code scannedFile} in their
    * order, without some or all of those that fail one of {@code rowFilters}.
    */
-  public void runWithFile(ScanFile scannedFile, List<RowFilter> rowFilters, Runnable statements) {
+  public void runWithFile(ScanFile scannedFile, Map<String, ValueSet> rowFilters, Runnable statements) {
     file = scannedFile;
     filters = rowFilters;
     failure = null;
