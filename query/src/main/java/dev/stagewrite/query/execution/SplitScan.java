@@ -11,7 +11,6 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.scan.EnumColumns;
 import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.OutrankedRows;
-import dev.stagewrite.query.input.scan.RowFilter;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ScanSource;
@@ -103,31 +102,21 @@ final class SplitScan implements BatchSource {
   }
 
   /** Returns the bounds of the key range. NULL is left to the view. */
-  private List<RowFilter> listKeyFilters() {
-    List<RowFilter> filters = new ArrayList<>();
-    KeyRange keyRange = split.keyRange();
-    for (Column column : input.columns()) {
-      if (keyRange == null || !keyRange.column().equals(column.name())) {
-        continue;
-      }
-      if (keyRange.lowerBound() != null) {
-        filters.add(
-            new RowFilter(
-                column,
-                InputFilter.Operator.GE,
-                List.of(BigDecimal.valueOf(keyRange.lowerBound())),
-                true));
-      }
-      if (keyRange.upperBound() != null) {
-        filters.add(
-            new RowFilter(
-                column,
-                InputFilter.Operator.LT,
-                List.of(BigDecimal.valueOf(keyRange.upperBound())),
-                true));
-      }
-    }
-    return filters;
+  private List<InputFilter> listKeyFilters() {
+    KeyRange range = split.keyRange();
+    return range == null
+        ? List.of()
+        : List.of(
+            createKeyFilter(range.column(), InputFilter.Operator.GE, range.lowerBound()),
+            createKeyFilter(range.column(), InputFilter.Operator.LT, range.upperBound()));
+  }
+
+  private static InputFilter createKeyFilter(String column, InputFilter.Operator operator, @Nullable Long bound) {
+    return InputFilter.combineFilters(
+        InputFilter.Operator.OR,
+        List.of(
+            new InputFilter(column, InputFilter.Operator.IS_NULL, List.of()),
+            bound == null ? new InputFilter(column, InputFilter.Operator.IS_NOT_NULL, List.of()) : new InputFilter(column, operator, List.of(bound.toString()))));
   }
 
   @Override

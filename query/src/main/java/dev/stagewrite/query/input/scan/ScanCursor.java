@@ -158,6 +158,7 @@ final class ScanCursor implements AutoCloseable {
   @Override
   public void close() throws IOException {
     readers.forEach(ColumnReader::close);
+    writers.forEach(VectorWriter::close);
     channel.close();
   }
 }

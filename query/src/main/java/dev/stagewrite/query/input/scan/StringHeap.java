@@ -12,12 +12,13 @@ import java.nio.charset.CoderResult;
 import java.util.Arrays;
 
 /**
- * Validates the strings of a vector, and moves those that are not inline into one allocation that
- * the vector owns. DuckDB may keep a vector's strings for longer than any buffer of the scan lives.
+ * Validates the strings of a vector, and moves those that are not inline to native memory, where
+ * they stay until the next chunk.
  */
-final class StringHeap {
+final class StringHeap implements AutoCloseable {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
+  private final NativeMemory memory = new NativeMemory();
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final CharBuffer characters = CharBuffer.allocate(1024);
 
@@ -123,24 +124,20 @@ final class StringHeap {
     }
   }
 
-  /**
-   * Gives the strings to {@code vector}, and replaces their offsets in {@code words} by pointers.
-   */
-  void flushStrings(ByteBuffer vector, ByteBuffer data, long[] words) {
+  /** Replaces the strings' offsets in {@code words} by pointers. */
+  void flushStrings(long[] words) {
     if (externalCount > 0) {
-      // The C API allocates only for a row, so all bytes are first assigned to row 0.
-      data.putInt(0, 0);
-      NativeFunction.VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(
-          vector, 0L, Arrays.copyOf(bytes, sizeBytes));
-      if (data.getInt(0) != sizeBytes) {
-        throw new IllegalStateException("DuckDB refused " + sizeBytes + " bytes of strings");
-      }
-      long address = data.getLong(8);
+      long address = memory.storeBytes(bytes, sizeBytes);
       for (int index = 0; index < externalCount; index++) {
         words[2 * externalRows[index] + 1] += address;
       }
     }
     externalCount = 0;
     sizeBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
   }
 }

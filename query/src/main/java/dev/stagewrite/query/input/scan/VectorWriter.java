@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the selected rows of a column's blocks, and stores them in a DuckDB vector. */
-final class VectorWriter {
+final class VectorWriter implements AutoCloseable {
   private final int widthBytes;
   private final long[] words;
   private final long[] validity;
@@ -97,7 +97,7 @@ final class VectorWriter {
     ByteBuffer data =
         NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * rowCount);
     if (strings != null) {
-      strings.flushStrings(vector, data, words);
+      strings.flushStrings(words);
     }
     if (widthBytes >= 8) {
       data.asLongBuffer().put(words, 0, widthBytes / 8 * rowCount);
@@ -132,5 +132,11 @@ final class VectorWriter {
         data.put(row, (byte) words[row]);
       }
     }
+  }
+
+  @Override
+  public void close() {
+ if (strings != null) {
+   strings.close();}
   }
 }
