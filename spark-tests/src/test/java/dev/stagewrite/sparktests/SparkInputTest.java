@@ -16,14 +16,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job reads the rows that Spark reads from files and tables that Spark wrote. */
 final class SparkInputTest {
-  private static final Path LAUNCHER = Path.of(System.getProperty("stagewrite.project-directory"), "bin/stagewrite");
+  private static final Path LAUNCHER =
+      Path.of(System.getProperty("stagewrite.project-directory"), "bin/stagewrite");
 
   @TempDir private static Path directory;
   private static SparkSession spark;
 
   @BeforeAll
   static void startSpark() {
-    spark = TestSessions.configureSession("local[2]", directory).config("spark.sql.session.timeZone", "Asia/Singapore").getOrCreate();
+    spark =
+        TestSessions.configureSession("local[2]", directory)
+            .config("spark.sql.session.timeZone", "Asia/Singapore")
+            .getOrCreate();
   }
 
   @AfterAll
@@ -66,9 +70,18 @@ final class SparkInputTest {
     Path table = directory.resolve("copy-" + input.getFileName());
     Path logFile = directory.resolve("run.log");
     int exitCode =
-        new ProcessBuilder(LAUNCHER.toString(), "run", "--sql=FROM t", "--input=t=" + input, "--table=" + table)
-            .redirectErrorStream(true).redirectOutput(logFile.toFile()).start().waitFor();
+        new ProcessBuilder(
+                LAUNCHER.toString(),
+                "run",
+                "--sql=FROM t",
+                "--input=t=" + input,
+                "--table=" + table)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start()
+            .waitFor();
     assertThat(exitCode).as("%s", Files.readString(logFile)).isZero();
-    assertThat(TestSessions.collectSortedJson(TestSessions.readTable(spark, table))).isEqualTo(TestSessions.collectSortedJson(expected));
+    assertThat(TestSessions.collectSortedJson(TestSessions.readTable(spark, table)))
+        .isEqualTo(TestSessions.collectSortedJson(expected));
   }
 }

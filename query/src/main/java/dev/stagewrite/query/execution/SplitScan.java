@@ -1,7 +1,6 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.FirstRankWindow;
@@ -14,8 +13,6 @@ import dev.stagewrite.query.input.scan.OutrankedRows;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ScanSource;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -111,12 +108,15 @@ final class SplitScan implements BatchSource {
             createKeyFilter(range.column(), InputFilter.Operator.LT, range.upperBound()));
   }
 
-  private static InputFilter createKeyFilter(String column, InputFilter.Operator operator, @Nullable Long bound) {
+  private static InputFilter createKeyFilter(
+      String column, InputFilter.Operator operator, @Nullable Long bound) {
     return InputFilter.combineFilters(
         InputFilter.Operator.OR,
         List.of(
             new InputFilter(column, InputFilter.Operator.IS_NULL, List.of()),
-            bound == null ? new InputFilter(column, InputFilter.Operator.IS_NOT_NULL, List.of()) : new InputFilter(column, operator, List.of(bound.toString()))));
+            bound == null
+                ? new InputFilter(column, InputFilter.Operator.IS_NOT_NULL, List.of())
+                : new InputFilter(column, operator, List.of(bound.toString()))));
   }
 
   @Override

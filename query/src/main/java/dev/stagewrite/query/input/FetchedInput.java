@@ -1,13 +1,12 @@
 package dev.stagewrite.query.input;
 
-import dev.stagewrite.query.type.SqlType;
-import java.util.stream.Stream;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
+import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
 
 /** Local copies of an input's files. Several engines may read them at once, until it is closed. */
@@ -75,7 +75,8 @@ public final class FetchedInput implements AutoCloseable {
 
   /** Returns the conjunction of the input's filters and {@code addedFilters}. */
   public RowPredicate createPredicate(List<InputFilter> addedFilters) {
-    return RowPredicate.parseFilters(Stream.concat(input.filters().stream(), addedFilters.stream()).toList(), input.columns());
+    return RowPredicate.parseFilters(
+        Stream.concat(input.filters().stream(), addedFilters.stream()).toList(), input.columns());
   }
 
   /** Returns whether the values of a local file's column of {@code storedType} are the input's. */

@@ -1,10 +1,10 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -36,19 +36,25 @@ final class IcebergFilters {
       }
     }
     if (predicate instanceof RowPredicate.Or disjunction) {
-      return disjunction.operands().stream().map(operand -> toExpression(operand, schema, specs)).reduce(Expressions.alwaysFalse(), Expressions::or);
+      return disjunction.operands().stream()
+          .map(operand -> toExpression(operand, schema, specs))
+          .reduce(Expressions.alwaysFalse(), Expressions::or);
     }
-    return predicate.listConjuncts().stream().map(operand -> toExpression(operand, schema, specs)).reduce(Expressions.alwaysTrue(), Expressions::and);
+    return predicate.listConjuncts().stream()
+        .map(operand -> toExpression(operand, schema, specs))
+        .reduce(Expressions.alwaysTrue(), Expressions::and);
   }
 
-  private static Expression toExpression(RowPredicate.Membership membership, Types.NestedField column, List<PartitionSpec> specs) {
+  private static Expression toExpression(
+      RowPredicate.Membership membership, Types.NestedField column, List<PartitionSpec> specs) {
     String name = column.name();
     Type type = column.type();
     // Iceberg takes a dot for a nested field, and its bounds omit NaN.
     if (name.contains(".") || !type.isPrimitiveType() || membership.acceptsNan()) {
       return Expressions.alwaysTrue();
     }
-    Expression alternatives = membership.values().hasNull() ? Expressions.isNull(name) : Expressions.alwaysFalse();
+    Expression alternatives =
+        membership.values().hasNull() ? Expressions.isNull(name) : Expressions.alwaysFalse();
     List<Object> points = new ArrayList<>();
     for (ValueSet.Interval interval : membership.values().intervals()) {
       if (interval.isPoint()) {
@@ -57,26 +63,38 @@ final class IcebergFilters {
         alternatives = Expressions.or(alternatives, toExpression(interval, column, specs));
       }
     }
-    return points.isEmpty() ? alternatives : Expressions.or(alternatives, Expressions.in(name, points));
+    return points.isEmpty()
+        ? alternatives
+        : Expressions.or(alternatives, Expressions.in(name, points));
   }
 
-  private static Expression toExpression(ValueSet.Interval interval, Types.NestedField column, List<PartitionSpec> specs) {
+  private static Expression toExpression(
+      ValueSet.Interval interval, Types.NestedField column, List<PartitionSpec> specs) {
     String name = column.name();
     Expression limits = Expressions.notNull(name);
     if (interval.lower() != null) {
       Object value = toValue(column.type(), interval.lower());
-      UnboundPredicate<?> limit = interval.includesLower() ? Expressions.greaterThanOrEqual(name, value) : Expressions.greaterThan(name, value);
+      UnboundPredicate<?> limit =
+          interval.includesLower()
+              ? Expressions.greaterThanOrEqual(name, value)
+              : Expressions.greaterThan(name, value);
       limits = mayOverflow(column, limit.literal(), specs) ? limits : limit;
     }
     if (interval.upper() != null) {
       Object value = toValue(column.type(), interval.upper());
-      limits = Expressions.and(limits, interval.includesUpper() ? Expressions.lessThanOrEqual(name, value) : Expressions.lessThan(name, value));
+      limits =
+          Expressions.and(
+              limits,
+              interval.includesUpper()
+                  ? Expressions.lessThanOrEqual(name, value)
+                  : Expressions.lessThan(name, value));
     }
     return limits;
   }
 
   /** Iceberg truncates a lower limit near the lowest integer to a positive one. */
-  private static boolean mayOverflow(Types.NestedField column, Literal<?> limit, List<PartitionSpec> specs) {
+  private static boolean mayOverflow(
+      Types.NestedField column, Literal<?> limit, List<PartitionSpec> specs) {
     return (column.type() instanceof Types.IntegerType || column.type() instanceof Types.LongType)
         && specs.stream()
             .flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream())
@@ -109,7 +127,8 @@ final class IcebergFilters {
     if (!(value instanceof BigDecimal number)) {
       return new String((byte[]) value, UTF_8);
     }
-    if (number.signum() == 0 && (type instanceof Types.FloatType || type instanceof Types.DoubleType)) {
+    if (number.signum() == 0
+        && (type instanceof Types.FloatType || type instanceof Types.DoubleType)) {
       throw new ArithmeticException("Iceberg orders -0.0 before 0.0");
     }
     return switch (type.typeId()) {

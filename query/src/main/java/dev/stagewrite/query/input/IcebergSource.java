@@ -1,6 +1,5 @@
 package dev.stagewrite.query.input;
 
-import dev.stagewrite.query.type.SqlType;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
@@ -9,6 +8,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoreFileIo;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;

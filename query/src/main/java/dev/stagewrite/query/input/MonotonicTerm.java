@@ -1,32 +1,35 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.math.BigDecimal;
-import java.time.temporal.ChronoUnit;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.ValueSet.Interval;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlType.Kind;
+import dev.stagewrite.query.type.SqlTypes;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
-import java.time.temporal.IsoFields;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import dev.stagewrite.query.type.SqlType;
-import dev.stagewrite.query.type.SqlTypes;
-import java.util.stream.Stream;
 import java.util.function.UnaryOperator;
-import dev.stagewrite.query.input.ValueSet.Interval;
-import dev.stagewrite.query.type.SqlType.Kind;
+import java.util.stream.Stream;
 
 /**
  * An expression of one column that keeps the order of its values, such as a cast or {@code year}.
  *
  * @param type that of the expression
- * @param invert maps an interval of the expression's values to one that has all the column's values that give them
- * @param usesEraYear whether it has the year of an instant, which DuckDB makes positive before year 1
+ * @param invert maps an interval of the expression's values to one that has all the column's values
+ *     that give them
+ * @param usesEraYear whether it has the year of an instant, which DuckDB makes positive before year
+ *     1
  */
-record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert, boolean usesEraYear) {
+record MonotonicTerm(
+    Column column, SqlType type, UnaryOperator<Interval> invert, boolean usesEraYear) {
   private static final BigDecimal MICROSECOND = BigDecimal.valueOf(1, 6);
   private static final BigDecimal DAY = BigDecimal.valueOf(ValueRange.SECONDS_PER_DAY);
 
@@ -39,22 +42,28 @@ record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert
     return new MonotonicTerm(column, SqlType.parse(column.type()), interval -> interval, false);
   }
 
-  /** Returns a predicate that accepts every row in which the expression has one of {@code values}. */
+  /**
+   * Returns a predicate that accepts every row in which the expression has one of {@code values}.
+   */
   RowPredicate toPredicate(ValueSet values) {
     try {
       List<Interval> intervals = new ArrayList<>(values.intervals().stream().map(invert).toList());
       if (usesEraYear) {
         intervals.add(Interval.ofClosed(null, getYearStart(BigDecimal.valueOf(2))));
       }
-      return new RowPredicate.Membership(column, SqlType.parse(column.type()), ValueSet.of(intervals, values.hasNull()));
+      return new RowPredicate.Membership(
+          column, SqlType.parse(column.type()), ValueSet.of(intervals, values.hasNull()));
     } catch (DateTimeException | ArithmeticException e) {
       // A limit lies beyond all dates.
-      return RowPredicate.TRUE;
+      return RowPredicate.ofTrue();
     }
   }
 
   /** Appends a function of type {@code resultType}. The two inverses get inclusive limits. */
-  private MonotonicTerm applyFunction(SqlType resultType, UnaryOperator<BigDecimal> invertLower, UnaryOperator<BigDecimal> invertUpper) {
+  private MonotonicTerm applyFunction(
+      SqlType resultType,
+      UnaryOperator<BigDecimal> invertLower,
+      UnaryOperator<BigDecimal> invertUpper) {
     return new MonotonicTerm(
         column,
         resultType,
@@ -66,7 +75,8 @@ record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert
                       closed.lower() instanceof BigDecimal lower ? invertLower.apply(lower) : null,
                       closed.upper() instanceof BigDecimal upper ? invertUpper.apply(upper) : null),
                   type));
-        }, usesEraYear);
+        },
+        usesEraYear);
   }
 
   /** Moves each limit inward to the nearest value of {@code type}. */
@@ -96,19 +106,25 @@ record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert
     if (isTemporal()) {
       return Optional.ofNullable(
           switch (target.getKind()) {
-            case DATE -> toLocalTime(zone).applyFunction(target, lower -> lower, upper -> upper.add(DAY).subtract(MICROSECOND));
+            case DATE ->
+                toLocalTime(zone)
+                    .applyFunction(
+                        target, lower -> lower, upper -> upper.add(DAY).subtract(MICROSECOND));
             case TIMESTAMP -> toLocalTime(zone);
             case TIMESTAMPTZ -> toInstant(zone);
             default -> null;
           });
     }
-    boolean isExactNumber = (type.isInteger() || type.getKind() == Kind.DECIMAL) && !target.isFloatingPoint();
+    boolean isExactNumber =
+        (type.isInteger() || type.getKind() == Kind.DECIMAL) && !target.isFloatingPoint();
     return SqlTypes.mergeTypes(type, target)
         .filter(merged -> isExactNumber && merged.equals(target))
         .map(merged -> applyFunction(target, lower -> lower, upper -> upper));
   }
 
-  /** Near a change of offset, local times are not monotonic, so the limits use the extreme offsets. */
+  /**
+   * Near a change of offset, local times are not monotonic, so the limits use the extreme offsets.
+   */
   private MonotonicTerm toLocalTime(OffsetFinder zone) {
     return isLocalTime()
         ? applyFunction(SqlType.TIMESTAMP, lower -> lower, upper -> upper)
@@ -127,15 +143,23 @@ record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert
 
   /** Applies {@code AT TIME ZONE}. */
   Optional<MonotonicTerm> applyTimeZone(OffsetFinder zone) {
-    return isTemporal() ? Optional.of(isLocalTime() ? toInstant(zone) : toLocalTime(zone)) : Optional.empty();
+    return isTemporal()
+        ? Optional.of(isLocalTime() ? toInstant(zone) : toLocalTime(zone))
+        : Optional.empty();
   }
 
   Optional<MonotonicTerm> applyYear(OffsetFinder zone) {
     if (!isTemporal()) {
       return Optional.empty();
     }
-    MonotonicTerm term = toLocalTime(zone).applyFunction(SqlType.BIGINT, MonotonicTerm::getYearStart, year -> getYearStart(year.add(BigDecimal.ONE)).subtract(MICROSECOND));
-    return Optional.of(new MonotonicTerm(column, term.type, term.invert, usesEraYear || !isLocalTime()));
+    MonotonicTerm term =
+        toLocalTime(zone)
+            .applyFunction(
+                SqlType.BIGINT,
+                MonotonicTerm::getYearStart,
+                year -> getYearStart(year.add(BigDecimal.ONE)).subtract(MICROSECOND));
+    return Optional.of(
+        new MonotonicTerm(column, term.type, term.invert, usesEraYear || !isLocalTime()));
   }
 
   private static BigDecimal getYearStart(BigDecimal year) {
@@ -146,15 +170,27 @@ record MonotonicTerm(Column column, SqlType type, UnaryOperator<Interval> invert
     if (!isTemporal()) {
       return Optional.empty();
     }
-    UnaryOperator<BigDecimal> getNextStart = seconds -> ValueText.toSeconds(unit.getNextStart(ValueText.toDateTime(seconds)));
+    UnaryOperator<BigDecimal> getNextStart =
+        seconds -> ValueText.toSeconds(unit.getNextStart(ValueText.toDateTime(seconds)));
     MonotonicTerm local =
-        toLocalTime(zone).applyFunction(SqlType.TIMESTAMP, lower -> getNextStart.apply(lower.subtract(MICROSECOND)), upper -> getNextStart.apply(upper).subtract(MICROSECOND));
+        toLocalTime(zone)
+            .applyFunction(
+                SqlType.TIMESTAMP,
+                lower -> getNextStart.apply(lower.subtract(MICROSECOND)),
+                upper -> getNextStart.apply(upper).subtract(MICROSECOND));
     return Optional.of(isLocalTime() ? local : local.toInstant(zone));
   }
 
   /** A unit of {@code date_trunc}. */
   enum CalendarUnit {
-    YEAR, QUARTER, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND;
+    YEAR,
+    QUARTER,
+    MONTH,
+    WEEK,
+    DAY,
+    HOUR,
+    MINUTE,
+    SECOND;
 
     static Optional<CalendarUnit> findUnit(String name) {
       return Stream.of(values()).filter(unit -> unit.name().equalsIgnoreCase(name)).findFirst();

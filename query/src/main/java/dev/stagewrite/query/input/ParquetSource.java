@@ -290,9 +290,7 @@ public final class ParquetSource implements InputSource {
         getColumns(),
         files.stream()
             .filter(
-                file ->
-                    file.rowCount() > 0
-                        && predicate.mayMatch(column -> getRange(file, column)))
+                file -> file.rowCount() > 0 && predicate.mayMatch(column -> getRange(file, column)))
             .map(DescribedFile::file)
             .toList(),
         filters,

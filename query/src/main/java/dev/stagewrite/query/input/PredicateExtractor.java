@@ -1,25 +1,26 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import dev.stagewrite.query.engine.Column;
-import java.time.DateTimeException;
-import dev.stagewrite.query.engine.Engine;
-import java.util.HashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.type.SqlType;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.type.SqlType;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.stagewrite.query.input.InputFilter.Operator;
+import java.util.stream.Collectors;
 
 /**
- * Derives a {@link RowPredicate} from the conditions of a scan. They are syntax trees of the SQL that
- * {@code EXPLAIN (SQL)} prints, in which constants are folded and every cast is explicit.
+ * Derives a {@link RowPredicate} from the conditions of a scan. They are syntax trees of the SQL
+ * that {@code EXPLAIN (SQL)} prints, in which constants are folded and every cast is explicit.
  */
 public final class PredicateExtractor {
   private static final Map<String, Operator> COMPARISONS =
@@ -52,9 +53,14 @@ public final class PredicateExtractor {
    * @param engine has the job's time zone
    * @param conditions name the {@code columns} without a table
    */
-  public static List<InputFilter> extractFilters(Engine engine, List<JsonNode> conditions, List<Column> columns) {
+  public static List<InputFilter> extractFilters(
+      Engine engine, List<JsonNode> conditions, List<Column> columns) {
     PredicateExtractor extractor = new PredicateExtractor(engine, columns);
-    return RowPredicate.ofAll(conditions.stream().map(extractor::toPredicate).toList()).listConjuncts().stream().map(RowPredicate::toFilter).toList();
+    return RowPredicate.ofAll(conditions.stream().map(extractor::toPredicate).toList())
+        .listConjuncts()
+        .stream()
+        .map(RowPredicate::toFilter)
+        .toList();
   }
 
   private RowPredicate toPredicate(JsonNode node) {
@@ -63,17 +69,33 @@ public final class PredicateExtractor {
     JsonNode right = node.path("right");
     String type = node.path("type").asText();
     return switch (type) {
-      case "CONJUNCTION_AND" -> RowPredicate.ofAll(children.stream().map(this::toPredicate).toList());
-      case "CONJUNCTION_OR" -> RowPredicate.ofAny(children.stream().map(this::toPredicate).toList());
+      case "CONJUNCTION_AND" ->
+          RowPredicate.ofAll(children.stream().map(this::toPredicate).toList());
+      case "CONJUNCTION_OR" ->
+          RowPredicate.ofAny(children.stream().map(this::toPredicate).toList());
       case "COMPARE_BETWEEN" ->
-          RowPredicate.ofAll(List.of(compareOperands(node.path("input"), Operator.GE, node.path("lower")), compareOperands(node.path("input"), Operator.LE, node.path("upper"))));
-      case "COMPARE_NOTEQUAL" -> RowPredicate.ofAny(List.of(compareOperands(left, Operator.LT, right), compareOperands(left, Operator.GT, right)));
-      case "COMPARE_IN" -> compareTerm(children.get(0), Operator.IN, children.subList(1, children.size()));
+          RowPredicate.ofAll(
+              List.of(
+                  compareOperands(node.path("input"), Operator.GE, node.path("lower")),
+                  compareOperands(node.path("input"), Operator.LE, node.path("upper"))));
+      case "COMPARE_NOTEQUAL" ->
+          RowPredicate.ofAny(
+              List.of(
+                  compareOperands(left, Operator.LT, right),
+                  compareOperands(left, Operator.GT, right)));
+      case "COMPARE_IN" ->
+          compareTerm(children.get(0), Operator.IN, children.subList(1, children.size()));
       case "OPERATOR_IS_NOT_NULL" -> compareTerm(children.get(0), Operator.IS_NOT_NULL, List.of());
       // A function may return NULL for another value, as year does for infinity.
-      case "OPERATOR_IS_NULL" -> children.get(0).has("column_names") ? compareTerm(children.get(0), Operator.IS_NULL, List.of()) : RowPredicate.TRUE;
+      case "OPERATOR_IS_NULL" ->
+          children.get(0).has("column_names")
+              ? compareTerm(children.get(0), Operator.IS_NULL, List.of())
+              : RowPredicate.ofTrue();
       case "FUNCTION" -> toPrefixPredicate(node);
-      default -> COMPARISONS.containsKey(type) ? compareOperands(left, COMPARISONS.get(type), right) : RowPredicate.TRUE;
+      default ->
+          COMPARISONS.containsKey(type)
+              ? compareOperands(left, COMPARISONS.get(type), right)
+              : RowPredicate.ofTrue();
     };
   }
 
@@ -95,14 +117,16 @@ public final class PredicateExtractor {
   private RowPredicate compareTerm(JsonNode node, Operator operator, List<JsonNode> constants) {
     MonotonicTerm term = findTerm(node).orElse(null);
     if (term == null) {
-      return RowPredicate.TRUE;
+      return RowPredicate.ofTrue();
     }
     List<Object> values = new ArrayList<>();
     for (JsonNode constant : constants) {
       Optional<Object> value =
-          findLiteral(constant).filter(text -> getCastType(constant).equals(term.type())).map(text -> ValueText.parseValue(term.type(), text));
+          findLiteral(constant)
+              .filter(text -> getCastType(constant).equals(term.type()))
+              .map(text -> ValueText.parseValue(term.type(), text));
       if (value.isEmpty()) {
-        return RowPredicate.TRUE;
+        return RowPredicate.ofTrue();
       }
       values.add(value.get());
     }
@@ -111,34 +135,52 @@ public final class PredicateExtractor {
 
   /** Handles {@code LIKE 'text%'}, which DuckDB has turned into a call. */
   private RowPredicate toPrefixPredicate(JsonNode call) {
-    MonotonicTerm term = Set.of("prefix", "starts_with").contains(call.path("function_name").asText()) ? findTerm(getArgument(call, 0)).orElse(null) : null;
+    MonotonicTerm term =
+        Set.of("prefix", "starts_with").contains(call.path("function_name").asText())
+            ? findTerm(getArgument(call, 0)).orElse(null)
+            : null;
     byte[] lower = findLiteral(getArgument(call, 1)).orElse("").getBytes(UTF_8);
     if (term == null || !term.type().equals(SqlType.VARCHAR) || lower.length == 0) {
-      return RowPredicate.TRUE;
+      return RowPredicate.ofTrue();
     }
     byte[] upper = lower.clone();
     upper[upper.length - 1]++;
     boolean isValidText = upper[upper.length - 1] > 0;
-    return term.toPredicate(new ValueSet(List.of(new ValueSet.Interval(lower, true, isValidText ? upper : null, false)), false));
+    return term.toPredicate(
+        new ValueSet(
+            List.of(new ValueSet.Interval(lower, true, isValidText ? upper : null, false)), false));
   }
 
   private Optional<MonotonicTerm> findTerm(JsonNode node) {
     JsonNode names = node.path("column_names");
     if (names.size() == 1) {
-      return Optional.ofNullable(columnsByName.get(names.get(0).asText())).map(MonotonicTerm::ofColumn);
+      return Optional.ofNullable(columnsByName.get(names.get(0).asText()))
+          .map(MonotonicTerm::ofColumn);
     }
     MonotonicTerm.OffsetFinder sessionZone = createOffsetFinder("current_setting('TimeZone')");
     if (node.has("type_expr")) {
-      return findTerm(node.path("child")).flatMap(term -> term.applyCast(getCastType(node), sessionZone));
+      return findTerm(node.path("child"))
+          .flatMap(term -> term.applyCast(getCastType(node), sessionZone));
     }
     Optional<String> option = findLiteral(getArgument(node, 0));
     return switch (node.path("function_name").asText()) {
       // An engine guard wraps some casts in this call.
-      case "least" -> findTerm(getArgument(node, 0)).filter(term -> node.path("arguments").size() == 1);
+      case "least" ->
+          findTerm(getArgument(node, 0)).filter(term -> node.path("arguments").size() == 1);
       case "year" -> findTerm(getArgument(node, 0)).flatMap(term -> term.applyYear(sessionZone));
       case "date_trunc", "datetrunc" ->
-          option.flatMap(MonotonicTerm.CalendarUnit::findUnit).flatMap(unit -> findTerm(getArgument(node, 1)).flatMap(term -> term.applyTruncation(unit, sessionZone)));
-      case "timezone" -> option.flatMap(zone -> findTerm(getArgument(node, 1)).flatMap(term -> term.applyTimeZone(createOffsetFinder(Sql.quoteLiteral(zone)))));
+          option
+              .flatMap(MonotonicTerm.CalendarUnit::findUnit)
+              .flatMap(
+                  unit ->
+                      findTerm(getArgument(node, 1))
+                          .flatMap(term -> term.applyTruncation(unit, sessionZone)));
+      case "timezone" ->
+          option.flatMap(
+              zone ->
+                  findTerm(getArgument(node, 1))
+                      .flatMap(
+                          term -> term.applyTimeZone(createOffsetFinder(Sql.quoteLiteral(zone)))));
       default -> Optional.empty();
     };
   }
@@ -149,7 +191,10 @@ public final class PredicateExtractor {
       if (seconds.abs().compareTo(MAXIMUM_EPOCH_SECONDS) > 0) {
         throw new DateTimeException("epochSeconds=" + seconds + " is out of range");
       }
-      return engine.query(OFFSETS_SQL.formatted(zoneSql, seconds.longValue()), row -> row.getLong(1)).stream().collect(Collectors.summarizingLong(offset -> offset));
+      return engine
+          .query(OFFSETS_SQL.formatted(zoneSql, seconds.longValue()), row -> row.getLong(1))
+          .stream()
+          .collect(Collectors.summarizingLong(offset -> offset));
     };
   }
 
@@ -160,7 +205,8 @@ public final class PredicateExtractor {
   /** Returns the text of a constant, which is the cast of a literal other than NULL. */
   private static Optional<String> findLiteral(JsonNode node) {
     JsonNode literal = node.path("child").path("literal");
-    return node.has("type_expr") && Set.of("STRING", "INTEGER", "NUMERIC").contains(literal.path("kind").asText())
+    return node.has("type_expr")
+            && Set.of("STRING", "INTEGER", "NUMERIC").contains(literal.path("kind").asText())
         ? Optional.of(literal.path("text").asText())
         : Optional.empty();
   }

@@ -1,19 +1,23 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
-import dev.stagewrite.query.engine.Column;
-import java.util.function.Function;
-import java.util.List;
-import dev.stagewrite.query.type.SqlType;
 import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * A condition on the rows of an input, by which files, manifests, row groups and rows are skipped.
  * It may accept more rows than the query does, and never fewer.
  */
 public sealed interface RowPredicate {
-  RowPredicate TRUE = new And(List.of());
+  /** Returns the predicate that accepts every row. */
+  static RowPredicate ofTrue() {
+    return new And(List.of());
+  }
 
   /** Returns false only if no row satisfies it, given the range of each column in those rows. */
   boolean mayMatch(Function<Column, ValueRange> getRange);
@@ -31,13 +35,14 @@ public sealed interface RowPredicate {
 
   /** Returns the conjunction of {@code operands}. */
   static RowPredicate ofAll(List<RowPredicate> operands) {
-    List<RowPredicate> terms = operands.stream().flatMap(operand -> operand.listConjuncts().stream()).toList();
+    List<RowPredicate> terms =
+        operands.stream().flatMap(operand -> operand.listConjuncts().stream()).toList();
     return terms.size() == 1 ? terms.get(0) : new And(terms);
   }
 
   /** Returns the disjunction of {@code operands}. */
   static RowPredicate ofAny(List<RowPredicate> operands) {
-    return operands.contains(TRUE) ? TRUE : new Or(operands);
+    return operands.contains(ofTrue()) ? ofTrue() : new Or(operands);
   }
 
   /** Returns the terms that must all hold. */
@@ -50,18 +55,23 @@ public sealed interface RowPredicate {
       return parseFilters(filter.operands(), columns);
     }
     if (filter.operator() == Operator.OR) {
-      return ofAny(filter.operands().stream().map(operand -> parseFilter(operand, columns)).toList());
+      return ofAny(
+          filter.operands().stream().map(operand -> parseFilter(operand, columns)).toList());
     }
-    Column column = columns.stream().filter(candidate -> candidate.name().equals(filter.column())).findFirst().orElse(null);
+    Column column =
+        columns.stream()
+            .filter(candidate -> candidate.name().equals(filter.column()))
+            .findFirst()
+            .orElse(null);
     if (column == null) {
-      return TRUE;
+      return ofTrue();
     }
     SqlType type = SqlType.parse(column.type());
     List<Object> constants = new ArrayList<>();
     for (String text : filter.values()) {
       Object value = ValueText.parseValue(type, text);
       if (value == null) {
-        return TRUE;
+        return ofTrue();
       }
       constants.add(value);
     }
@@ -77,12 +87,15 @@ public sealed interface RowPredicate {
 
     @Override
     public ValueSet getValues(String columnName) {
-      return operands.stream().map(operand -> operand.getValues(columnName)).reduce(ValueSet.ALL, ValueSet::intersectWith);
+      return operands.stream()
+          .map(operand -> operand.getValues(columnName))
+          .reduce(ValueSet.ALL, ValueSet::intersectWith);
     }
 
     @Override
     public InputFilter toFilter() {
-      return InputFilter.combineFilters(Operator.AND, operands.stream().map(RowPredicate::toFilter).toList());
+      return InputFilter.combineFilters(
+          Operator.AND, operands.stream().map(RowPredicate::toFilter).toList());
     }
   }
 
@@ -95,12 +108,14 @@ public sealed interface RowPredicate {
 
     @Override
     public ValueSet getValues(String columnName) {
-      return ValueSet.ofUnion(operands.stream().map(operand -> operand.getValues(columnName)).toList());
+      return ValueSet.ofUnion(
+          operands.stream().map(operand -> operand.getValues(columnName)).toList());
     }
 
     @Override
     public InputFilter toFilter() {
-      return InputFilter.combineFilters(Operator.OR, operands.stream().map(RowPredicate::toFilter).toList());
+      return InputFilter.combineFilters(
+          Operator.OR, operands.stream().map(RowPredicate::toFilter).toList());
     }
   }
 
@@ -115,7 +130,8 @@ public sealed interface RowPredicate {
 
     /** Returns whether NaN is among the values. */
     public boolean acceptsNan() {
-      return type.isFloatingPoint() && values.intervals().stream().anyMatch(interval -> interval.upper() == null);
+      return type.isFloatingPoint()
+          && values.intervals().stream().anyMatch(interval -> interval.upper() == null);
     }
 
     @Override
@@ -146,16 +162,25 @@ public sealed interface RowPredicate {
     private InputFilter toFilter(ValueSet.Interval interval) {
       List<InputFilter> limits = new ArrayList<>();
       if (interval.lower() != null) {
-        limits.add(createFilter(interval.includesLower() ? Operator.GE : Operator.GT, List.of(interval.lower())));
+        limits.add(
+            createFilter(
+                interval.includesLower() ? Operator.GE : Operator.GT, List.of(interval.lower())));
       }
       if (interval.upper() != null) {
-        limits.add(createFilter(interval.includesUpper() ? Operator.LE : Operator.LT, List.of(interval.upper())));
+        limits.add(
+            createFilter(
+                interval.includesUpper() ? Operator.LE : Operator.LT, List.of(interval.upper())));
       }
-      return limits.isEmpty() ? createFilter(Operator.IS_NOT_NULL, List.of()) : InputFilter.combineFilters(Operator.AND, limits);
+      return limits.isEmpty()
+          ? createFilter(Operator.IS_NOT_NULL, List.of())
+          : InputFilter.combineFilters(Operator.AND, limits);
     }
 
     private InputFilter createFilter(Operator operator, List<Object> constants) {
-      return new InputFilter(column.name(), operator, constants.stream().map(value -> ValueText.formatValue(type, value)).toList());
+      return new InputFilter(
+          column.name(),
+          operator,
+          constants.stream().map(value -> ValueText.formatValue(type, value)).toList());
     }
   }
 }

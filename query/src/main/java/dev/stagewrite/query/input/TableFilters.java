@@ -13,7 +13,7 @@ public final class TableFilters {
    */
   public static Expression toExpression(List<InputFilter> filters, TableMetadata metadata) {
     return IcebergFilters.toExpression(
-        RangeFilter.parseFilters(filters, IcebergTypes.toColumns(metadata.schema())),
+        RowPredicate.parseFilters(filters, IcebergTypes.toColumns(metadata.schema())),
         metadata.schema(),
         metadata.specs());
   }

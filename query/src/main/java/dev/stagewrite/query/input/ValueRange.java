@@ -48,7 +48,9 @@ public record ValueRange(
   /** Drops bounds that are numbers where {@code type} is text, or the reverse. */
   ValueRange restrictTo(SqlType type) {
     Object bound = lower == null ? upper : lower;
-    return bound == null || (bound instanceof byte[]) == (type.getKind() == SqlType.Kind.VARCHAR) ? this : new ValueRange(null, null, mayHaveNull, mayHaveValue);
+    return bound == null || (bound instanceof byte[]) == (type.getKind() == SqlType.Kind.VARCHAR)
+        ? this
+        : new ValueRange(null, null, mayHaveNull, mayHaveValue);
   }
 
   /** Returns a range that covers both ranges. */

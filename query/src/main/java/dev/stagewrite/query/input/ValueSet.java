@@ -1,21 +1,27 @@
 package dev.stagewrite.query.input;
 
-import java.util.ArrayList;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.math.RoundingMode;
+
 /**
  * A set of values of one column, in the form of the bounds of {@link ValueRange}.
  *
  * @param intervals disjoint, not empty and in ascending order
  */
 public record ValueSet(List<Interval> intervals, boolean hasNull) {
-  public static final ValueSet ALL = new ValueSet(List.of(new Interval(null, false, null, false)), true);
+  public static final ValueSet ALL =
+      new ValueSet(List.of(new Interval(null, false, null, false)), true);
 
   /** The values between two limits, of which null is infinite. */
-  public record Interval(@Nullable Object lower, boolean includesLower, @Nullable Object upper, boolean includesUpper) {
+  public record Interval(
+      @Nullable Object lower,
+      boolean includesLower,
+      @Nullable Object upper,
+      boolean includesUpper) {
     static Interval ofClosed(@Nullable Object lower, @Nullable Object upper) {
       return new Interval(lower, lower != null, upper, upper != null);
     }
@@ -53,11 +59,16 @@ public record ValueSet(List<Interval> intervals, boolean hasNull) {
     public Interval roundInward(BigDecimal step) {
       return ofClosed(
           lower instanceof BigDecimal limit ? roundUp(limit, includesLower, step) : null,
-          upper instanceof BigDecimal limit ? roundUp(limit.negate(), includesUpper, step).negate() : null);
+          upper instanceof BigDecimal limit
+              ? roundUp(limit.negate(), includesUpper, step).negate()
+              : null);
     }
 
     private static BigDecimal roundUp(BigDecimal limit, boolean isIncluded, BigDecimal step) {
-      return step.multiply(isIncluded ? limit.divide(step, 0, RoundingMode.CEILING) : limit.divide(step, 0, RoundingMode.FLOOR).add(BigDecimal.ONE));
+      return step.multiply(
+          isIncluded
+              ? limit.divide(step, 0, RoundingMode.CEILING)
+              : limit.divide(step, 0, RoundingMode.FLOOR).add(BigDecimal.ONE));
     }
 
     Interval withUpperOf(Interval other) {
@@ -68,7 +79,11 @@ public record ValueSet(List<Interval> intervals, boolean hasNull) {
   /** Returns the union of {@code intervals}, which may be empty, overlap and have any order. */
   static ValueSet of(List<Interval> intervals, boolean hasNull) {
     List<Interval> merged = new ArrayList<>();
-    for (Interval interval : intervals.stream().filter(item -> !item.endsBefore(item)).sorted(Interval::compareLower).toList()) {
+    for (Interval interval :
+        intervals.stream()
+            .filter(item -> !item.endsBefore(item))
+            .sorted(Interval::compareLower)
+            .toList()) {
       Interval last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
       if (last == null || last.endsBefore(interval)) {
         merged.add(interval);
@@ -84,26 +99,35 @@ public record ValueSet(List<Interval> intervals, boolean hasNull) {
     return of(
         switch (operator) {
           case EQ, IN -> constants.stream().map(value -> Interval.ofClosed(value, value)).toList();
-          case LT, LE -> List.of(new Interval(null, false, constants.get(0), operator == InputFilter.Operator.LE));
-          case GT, GE -> List.of(new Interval(constants.get(0), operator == InputFilter.Operator.GE, null, false));
+          case LT, LE ->
+              List.of(
+                  new Interval(null, false, constants.get(0), operator == InputFilter.Operator.LE));
+          case GT, GE ->
+              List.of(
+                  new Interval(constants.get(0), operator == InputFilter.Operator.GE, null, false));
           case IS_NULL -> List.of();
           case IS_NOT_NULL -> ALL.intervals;
-          case AND, OR -> throw new IllegalArgumentException("operator=" + operator + " is not a comparison");
+          case AND, OR ->
+              throw new IllegalArgumentException("operator=" + operator + " is not a comparison");
         },
         operator == InputFilter.Operator.IS_NULL);
   }
 
   static ValueSet ofUnion(List<ValueSet> sets) {
-    return of(sets.stream().flatMap(set -> set.intervals.stream()).toList(), sets.stream().anyMatch(ValueSet::hasNull));
+    return of(
+        sets.stream().flatMap(set -> set.intervals.stream()).toList(),
+        sets.stream().anyMatch(ValueSet::hasNull));
   }
 
   ValueSet intersectWith(ValueSet other) {
     List<Interval> shared = new ArrayList<>();
-    for (int index = 0, otherIndex = 0; index < intervals.size() && otherIndex < other.intervals.size(); ) {
+    for (int index = 0, otherIndex = 0;
+        index < intervals.size() && otherIndex < other.intervals.size(); ) {
       Interval left = intervals.get(index);
       Interval right = other.intervals.get(otherIndex);
       boolean endsLeftFirst = left.compareUpper(right) < 0;
-      shared.add((left.compareLower(right) > 0 ? left : right).withUpperOf(endsLeftFirst ? left : right));
+      shared.add(
+          (left.compareLower(right) > 0 ? left : right).withUpperOf(endsLeftFirst ? left : right));
       index += endsLeftFirst ? 1 : 0;
       otherIndex += endsLeftFirst ? 0 : 1;
     }
@@ -116,7 +140,10 @@ public record ValueSet(List<Interval> intervals, boolean hasNull) {
       return true;
     }
     return range.mayHaveValue()
-        && Collections.binarySearch(intervals, Interval.ofClosed(range.lower(), range.upper()),
-            (left, right) -> left.endsBefore(right) ? -1 : right.endsBefore(left) ? 1 : 0) >= 0;
+        && Collections.binarySearch(
+                intervals,
+                Interval.ofClosed(range.lower(), range.upper()),
+                (left, right) -> left.endsBefore(right) ? -1 : right.endsBefore(left) ? 1 : 0)
+            >= 0;
   }
 }

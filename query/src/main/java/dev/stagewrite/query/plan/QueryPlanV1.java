@@ -2,7 +2,6 @@ package dev.stagewrite.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFilter;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,29 +141,6 @@ record QueryPlanV1(
   }
 
   private static String formatCondition(PinnedInput input) {
-    StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
-    for (Column column : input.columns()) {
-      for (InputFilter filter :
-          input.filters().stream()
-              .filter(filter -> filter.column().equals(column.name()))
-              .toList()) {
-        String values =
-            filter.values().stream()
-                .map(value -> "CAST(" + Sql.quoteLiteral(value) + " AS " + column.type() + ")")
-                .collect(Collectors.joining(", ", "(", ")"));
-        condition.add(
-            Sql.quoteIdentifier(column.name())
-                + switch (filter.operator()) {
-                  case EQ, IN -> " IN " + values;
-                  case LT -> " < " + values;
-                  case LE -> " <= " + values;
-                  case GT -> " > " + values;
-                  case GE -> " >= " + values;
-                  case IS_NULL -> " IS NULL";
-                  case IS_NOT_NULL -> " IS NOT NULL";
-                });
-      }
-    }
-    return condition.toString();
+    return InputFilter.combineFilters(InputFilter.Operator.AND, input.filters()).formatCondition();
   }
 }

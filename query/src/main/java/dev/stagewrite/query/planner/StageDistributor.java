@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.PredicateExtractor;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -39,9 +41,9 @@ import java.util.function.Predicate;
 
 /** Cuts the operators of one query into query stages, from the scans upwards. */
 final class StageDistributor {
+  private final Engine engine;
   private final ExpressionFactory factory;
   private final Map<String, PlanningInput> inputs;
-  private final ScanFilters scanFilters;
   private final SelectStatement statement;
   private final PlannerSettings settings;
   private final ExchangePlanner exchanges;
@@ -55,9 +57,9 @@ final class StageDistributor {
   private final Set<Join> distributedJoins = new HashSet<>();
 
   StageDistributor(PlanningContext context, PlannerSettings settings, Operator root) {
+    this.engine = context.engine();
     this.factory = context.factory();
     this.inputs = context.inputs();
-    this.scanFilters = new ScanFilters(context.engine(), factory);
     this.statement = context.statement();
     this.settings = settings;
     this.exchanges = new ExchangePlanner(factory, context.divider(), settings);
@@ -120,8 +122,8 @@ final class StageDistributor {
   private Subplan planScan(Scan scan, List<JsonNode> conditions) {
     PlanningInput input = requireNonNull(inputs.get(scan.sourceName()));
     List<InputFilter> filters =
-        scanFilters.extractFilters(
-            renameConditions(conditions, scan.sourceColumns()), input.allFiles().columns());
+        PredicateExtractor.extractFilters(
+            engine, renameConditions(conditions, scan.sourceColumns()), input.allFiles().columns());
     PinnedInput pruned = filters.isEmpty() ? input.allFiles() : input.source().pinInput(filters);
     Estimate estimate =
         input

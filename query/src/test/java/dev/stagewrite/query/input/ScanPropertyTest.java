@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
@@ -162,7 +161,9 @@ class ScanPropertyTest extends InputTestBase {
   private InputFilter chooseFilter(FetchedInput input, Column column, Random random) {
     Operator operator = chooseElement(random, List.of(Operator.values()));
     if (operator == Operator.AND || operator == Operator.OR) {
-      return InputFilter.combineFilters(operator, List.of(chooseFilter(input, column, random), chooseFilter(input, column, random)));
+      return InputFilter.combineFilters(
+          operator,
+          List.of(chooseFilter(input, column, random), chooseFilter(input, column, random)));
     }
     if (operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
       return new InputFilter(column.name(), operator, List.of());

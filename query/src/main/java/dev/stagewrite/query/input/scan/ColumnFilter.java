@@ -1,15 +1,11 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.ValueRange;
 import dev.stagewrite.query.input.ValueSet;
+import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.stagewrite.query.input.ValueRange;
-import dev.stagewrite.query.input.InputFilter.Operator;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * The values of one column that the query accepts. They are checked once for each value of a
@@ -35,7 +31,10 @@ final class ColumnFilter {
   ColumnFilter(ScanColumn column, Map<String, ValueSet> filters) {
     isString = column.isString();
     BigDecimal unit = findUnit(column);
-    values = isString || unit != null ? filters.getOrDefault(column.getName(), ValueSet.ALL) : ValueSet.ALL;
+    values =
+        isString || unit != null
+            ? filters.getOrDefault(column.getName(), ValueSet.ALL)
+            : ValueSet.ALL;
     lowerLimits = new long[values.intervals().size()];
     upperLimits = new long[lowerLimits.length];
     Arrays.fill(lowerLimits, Long.MIN_VALUE);
@@ -58,7 +57,10 @@ final class ColumnFilter {
   private static @Nullable BigDecimal findUnit(ScanColumn column) {
     return switch (column.type()) {
       case TINYINT, SMALLINT, INTEGER, BIGINT -> BigDecimal.ONE;
-      case DECIMAL -> column.getVectorBytes() > Long.BYTES ? null : BigDecimal.valueOf(1, column.element().getScale());
+      case DECIMAL ->
+          column.getVectorBytes() > Long.BYTES
+              ? null
+              : BigDecimal.valueOf(1, column.element().getScale());
       case DATE -> SECONDS_PER_DAY;
       case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> BigDecimal.valueOf(1, 6);
       default -> null;
@@ -66,7 +68,11 @@ final class ColumnFilter {
   }
 
   private static long toStoredNumber(BigDecimal limit, BigDecimal unit) {
-    return limit.divideToIntegralValue(unit).max(BigDecimal.valueOf(Long.MIN_VALUE)).min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
+    return limit
+        .divideToIntegralValue(unit)
+        .max(BigDecimal.valueOf(Long.MIN_VALUE))
+        .min(BigDecimal.valueOf(Long.MAX_VALUE))
+        .longValue();
   }
 
   boolean isEmpty() {

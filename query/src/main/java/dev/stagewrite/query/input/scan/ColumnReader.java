@@ -1,15 +1,15 @@
 package dev.stagewrite.query.input.scan;
 
-import dev.stagewrite.query.input.ValueSet;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.input.ValueSet;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;

@@ -1,16 +1,14 @@
 package dev.stagewrite.query.input.scan;
 
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.RowPredicate;
 import dev.stagewrite.query.input.ValueSet;
-import java.util.stream.Collectors;
-import dev.stagewrite.query.input.InputFilter;
-import java.util.Map;
-import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.InputFilter.Operator;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * An input as the {@link ScanFunction} reads it.
@@ -23,19 +21,23 @@ public record FunctionScan(FetchedInput input, ScanFile file, Map<String, ValueS
    *
    * @param addedFilters conditions that the query applies beside those of the input
    */
-  public static Optional<FunctionScan> findScan(FetchedInput input, List<InputFilter> addedFilters) {
+  public static Optional<FunctionScan> findScan(
+      FetchedInput input, List<InputFilter> addedFilters) {
     FetchedInput.LocalFile local = input.findOnlyFile().orElse(null);
     if (local == null) {
       return Optional.empty();
     }
-    return ScanFile.indexPages(local).map(file -> new FunctionScan(input, file, findFilters(input, file, addedFilters)));
+    return ScanFile.indexPages(local)
+        .map(file -> new FunctionScan(input, file, findFilters(input, file, addedFilters)));
   }
 
-  private static Map<String, ValueSet> findFilters(FetchedInput input, ScanFile file, List<InputFilter> addedFilters) {
+  private static Map<String, ValueSet> findFilters(
+      FetchedInput input, ScanFile file, List<InputFilter> addedFilters) {
     RowPredicate predicate = input.createPredicate(addedFilters);
     return file.getColumns().stream()
         .filter(column -> input.isUnconverted(column.getName(), column.getSqlType()))
-        .collect(Collectors.toMap(ScanColumn::getName, column -> predicate.getValues(column.getName())));
+        .collect(
+            Collectors.toMap(ScanColumn::getName, column -> predicate.getValues(column.getName())));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.stagewrite.query.input.scan;
 
-import java.util.Map;
 import dev.stagewrite.query.input.FirstRankWindow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

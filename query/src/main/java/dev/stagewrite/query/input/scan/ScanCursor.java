@@ -1,8 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
-import dev.stagewrite.query.input.ValueSet;
-import java.util.Map;
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.input.ValueSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 

@@ -1,10 +1,7 @@
 package dev.stagewrite.query.input.scan;
 
-import dev.stagewrite.query.input.ValueSet;
-import java.util.HashMap;
-import java.util.Map;
 import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.InputFilter.Operator;
+import dev.stagewrite.query.input.ValueSet;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.PageHeaderReader;
 import java.io.IOException;
@@ -13,7 +10,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.input.scan;
 
-import dev.stagewrite.query.input.ValueSet;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
@@ -10,6 +8,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.LogicalTypes;
 import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.ValueSet;
 import dev.stagewrite.query.input.scan.ScanFile.Signature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBTableFunctionBindInfo;
@@ -55,7 +55,8 @@ public final class ScanFunction implements AutoCloseable {
    * Runs {@code statements}, in which the function returns the rows of {@code scannedFile} in their
    * order, without some or all of those that fail one of {@code rowFilters}.
    */
-  public void runWithFile(ScanFile scannedFile, Map<String, ValueSet> rowFilters, Runnable statements) {
+  public void runWithFile(
+      ScanFile scannedFile, Map<String, ValueSet> rowFilters, Runnable statements) {
     file = scannedFile;
     filters = rowFilters;
     failure = null;

@@ -3,7 +3,7 @@ package dev.stagewrite.query.input.scan;
 import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.engine.NativeMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;

@@ -136,7 +136,8 @@ final class VectorWriter implements AutoCloseable {
 
   @Override
   public void close() {
- if (strings != null) {
-   strings.close();}
+    if (strings != null) {
+      strings.close();
+    }
   }
 }
