@@ -253,7 +253,10 @@ final class LayoutPlanner {
     return Stream.concat(partitionKeys.stream(), sortKeys.stream()).toList();
   }
 
-  /** Returns a BLOB expression whose bytes order rows by partition, and then by the sort order. */
+  /**
+   * Returns a BLOB expression whose bytes order rows by partition, and then by the sort order. The
+   * constant string keeps DuckDB from returning a short key as a BIGINT.
+   */
   private String formatSortKey() {
     return listAllKeys().stream()
         .map(
@@ -263,7 +266,7 @@ final class LayoutPlanner {
                         key.column(),
                         key.isDescending() ? "DESC" : "ASC",
                         key.isNullsFirst() ? "FIRST" : "LAST"))
-        .collect(Collectors.joining(", ", "create_sort_key(", ")"));
+        .collect(Collectors.joining(", ", "create_sort_key(", ", '', 'ASC NULLS LAST')"));
   }
 
   /** Sorts in a subquery, where no name of the result can hide a column. */

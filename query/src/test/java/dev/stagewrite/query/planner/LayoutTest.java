@@ -126,6 +126,8 @@ class LayoutTest {
       FROM e | K desc nulls first, text |
       FROM e | k | bucket(3, v)
       FROM e ORDER BY k | |
+      FROM e ORDER BY k::INT | |
+      SELECT k, text, DATE '2027-01-01' + k::INT AS d FROM e | d |
       SELECT k, k AS copy, text, part FROM e ORDER BY -k, v | | part
       SELECT text, max(k) AS k FROM e GROUP BY text ORDER BY 2 | |
       SELECT text, greatest(k, 300) AS k FROM e | k |
