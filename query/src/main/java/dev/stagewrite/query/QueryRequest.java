@@ -151,7 +151,12 @@ public record QueryRequest(
 
   /** Returns a copy that replaces the rows with equal {@code keyColumns}, and adds the others. */
   public QueryRequest withUpsertKeys(List<String> keyColumns) {
-    return withMode(WriteMode.UPSERT).copyWith(options -> options.keys = keyColumns);
+    return withMode(WriteMode.UPSERT).withKeys(keyColumns);
+  }
+
+  /** Returns a copy with other {@code keys}. */
+  public QueryRequest withKeys(List<String> value) {
+    return copyWith(options -> options.keys = value);
   }
 
   /**

@@ -56,8 +56,21 @@ public final class QueryOptions {
   @Option(
       names = "--mode",
       paramLabel = "MODE",
-      description = "overwrite (default), append or overwrite-partitions.")
+      description = "overwrite (default), append, overwrite-partitions or upsert.")
   private String mode = "overwrite";
+
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description =
+          "With --mode overwrite: replaces only the rows that match. Every result row must match.")
+  private @Nullable String where;
+
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMNS",
+      description = "With --mode upsert: the comma-separated columns that identify a row.")
+  private List<String> keys = new ArrayList<>();
 
   @Option(
       names = "--partition-by",
@@ -142,6 +155,8 @@ public final class QueryOptions {
     }
     return QueryRequest.of(resolveJobId(), table.getLocation(), sqlText, locations)
         .withMode(getMode())
+        .withWhere(where)
+        .withKeys(splitFields(keys).stream().map(QueryOptions::unquoteName).toList())
         .withPartitionBy(getPartitionFields())
         .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
         .withSplitInput(splitInput)
@@ -170,7 +185,17 @@ public final class QueryOptions {
   }
 
   List<String> getPartitionFields() {
-    return partitionBy.stream()
+    return splitFields(partitionBy);
+  }
+
+  private static String unquoteName(String name) {
+    return name.matches("\".+\"")
+        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+        : name;
+  }
+
+  private static List<String> splitFields(List<String> options) {
+    return options.stream()
         .flatMap(text -> PARTITION_FIELD.matcher(text).results())
         .map(match -> match.group().strip())
         .toList();
@@ -181,6 +206,9 @@ public final class QueryOptions {
     return Stream.of(sql, sqlFile, batchSize, targetFileSize, splitInput, broadcastLimit)
             .anyMatch(Objects::nonNull)
         || !inputs.isEmpty()
+        || where != null
+        || !keys.isEmpty()
+        || getMode().isRewrite()
         || !checks.isEmpty()
         || !sortBy.isEmpty()
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);
