@@ -65,6 +65,8 @@ public final class EngineGuards {
     Set<String> optimizers = new TreeSet<>(disabledOptimizers);
     // Skips row groups that ORDER BY with LIMIT needs, after an unnest or with equal bounds.
     optimizers.add("row_group_pruner");
+    // Merges the states of last() and list() without regard to the order of the rows.
+    optimizers.add("grouping_sets");
     if (WINDOW_PATTERN.matcher(sql).results().count() > 1) {
       // Returns the join key in place of a window column of the join's other side.
       optimizers.add("top_n_window_elimination");

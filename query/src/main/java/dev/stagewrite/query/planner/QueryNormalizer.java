@@ -3,9 +3,11 @@ package dev.stagewrite.query.planner;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.relation.QueryTranslator;
@@ -69,20 +71,37 @@ final class QueryNormalizer implements AutoCloseable {
               + InputStub.writeStub(engine, input, path));
       inputsByStub.put(path.toString(), input);
     }
+    enableOnly(PLANNING_OPTIMIZERS);
+  }
+
+  private void enableOnly(List<String> optimizers) {
     engine.disableOptimizers(
         listCatalogNames(
-            "FROM duckdb_optimizers() WHERE name NOT IN " + Sql.quoteList(PLANNING_OPTIMIZERS)));
+            "FROM duckdb_optimizers() WHERE name NOT IN " + Sql.quoteList(optimizers)));
   }
 
   /** Returns the operators of {@code sql}. */
   Relation normalizeQuery(String sql, ExpressionFactory factory) {
     JsonNode tree = factory.parseQuery(exportPlan(engine, sql));
+    // DuckDB derives grouping sets from the states of finer groups, which it merges in any order.
+    if (PlanJson.listObjects(tree).stream().anyMatch(QueryNormalizer::exportsOrderedState)) {
+      enableOnly(
+          PLANNING_OPTIMIZERS.stream().filter(name -> !name.equals("grouping_sets")).toList());
+      tree = factory.parseQuery(exportPlan(engine, sql));
+    }
     Set<String> aggregateNames =
         listCatalogNames(
             "SELECT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'");
     return ColumnPruner.pruneRelation(
         new QueryTranslator(factory, aggregateNames, call -> findScan(call, factory))
             .translateQuery(tree));
+  }
+
+  private static boolean exportsOrderedState(JsonNode call) {
+    String name = SyntaxTrees.getFunctionName(call);
+    return call.path("export_state").asBoolean()
+        && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(name)
+        && !name.equals("any_value");
   }
 
   /** Returns the SQL of the optimized plan of {@code sql}. */

@@ -19,7 +19,7 @@ public record AggregateCall(
     @Nullable Expression filter,
     boolean exportsState) {
   /** The functions whose result follows the order of their rows. */
-  static final Set<String> ORDER_SENSITIVE_FUNCTIONS =
+  public static final Set<String> ORDER_SENSITIVE_FUNCTIONS =
       Set.of(
           "first",
           "last",

@@ -47,6 +47,12 @@ class EngineGuardsTest {
             "SELECT count(DISTINCT rate) FROM s ASOF FULL JOIN r ON s.lane = r.lane AND s.day >= r.day",
             "300"),
         argumentSet(
+            "last() with ROLLUP",
+            "UTC",
+            "CREATE TABLE t AS SELECT range AS id, range % 3 AS k FROM range(12)",
+            "SELECT last(id) FROM t GROUP BY ROLLUP (k) HAVING k IS NULL",
+            "11"),
+        argumentSet(
             "DISTINCT unnest",
             "UTC",
             "CREATE TABLE t AS SELECT {'origin': range % 3, 'destination': range % 5} AS route FROM range(100)",
