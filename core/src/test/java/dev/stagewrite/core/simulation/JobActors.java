@@ -27,7 +27,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 
 /** The processes that work on one job. Each opens the job for itself, so openers race too. */
-record JobActors(World world, String jobId, WriteMode mode, int maximumStageCount) {
+record JobActors(World world, String jobId, WriteMode mode, boolean hasExchanges) {
   private static final Schema COLUMNS =
       new Schema(Types.NestedField.optional(1, "region", Types.IntegerType.get()));
 
@@ -138,7 +138,8 @@ record JobActors(World world, String jobId, WriteMode mode, int maximumStageCoun
             SchemaAssigner.assignDefinition(COLUMNS, List.of("region"), mode, head),
             false,
             true,
-            StageActors.drawStages(world.random(), 1 + world.random().nextInt(maximumStageCount)),
+            StageActors.drawStages(
+                world.random(), hasExchanges ? 3 + world.random().nextInt(2) : 1),
             Json.MAPPER.createObjectNode(),
             Map.of(),
             Map.of());

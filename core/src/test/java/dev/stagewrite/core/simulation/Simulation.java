@@ -4,9 +4,11 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One seeded run of the production protocol code. Jobs and maintenance race on one table under
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
  */
 final class Simulation {
   private static final int TRACE_TAIL_LENGTH = 120;
+  private static final int HISTORY_STEP_MILLIS = 100_000;
   private final long seed;
   private final World world;
   private final FaultProfile faults;
@@ -34,18 +37,11 @@ final class Simulation {
   World runSeed() {
     try {
       List<JobActors> jobs =
-          IntStream.range(0, 2 + world.random().nextInt(4))
-              .mapToObj(
-                  index ->
-                      new JobActors(
-                          world,
-                          "job-" + index,
-                          WriteMode.values()[
-                              world.random().nextInt(index == 0 ? 3 : WriteMode.values().length)],
-                          index == 0 ? 4 : 1))
-              .toList();
-      world.model().getStageModel().allowLosses(world.random().nextInt(3));
-      startFaultyActors(jobs);
+          switch (Math.floorMod(seed, 4)) {
+            case 0 -> startStageScenario();
+            case 1 -> startHistoryScenario();
+            default -> startRaceScenario();
+          };
       world.scheduler().runUntilIdle();
       world.scheduler().startActor(0, () -> finishWithoutFaults(jobs));
       world.scheduler().runUntilIdle();
@@ -64,6 +60,59 @@ final class Simulation {
                   trace.subList(Math.max(0, trace.size() - TRACE_TAIL_LENGTH), trace.size()))),
           e);
     }
+  }
+
+  /** Several processes race on each of a few jobs. */
+  private List<JobActors> startRaceScenario() {
+    List<JobActors> jobs = drawJobs(2 + world.random().nextInt(3));
+    startFaultyActors(jobs);
+    return jobs;
+  }
+
+  /** Coordinators race on one graph of stages, whose exchange data gets lost. */
+  private List<JobActors> startStageScenario() {
+    JobActors job = new JobActors(world, "job-0", WriteMode.APPEND, true);
+    world.model().getStageModel().allowLosses(world.random().nextInt(4));
+    startFaultyActors(List.of(job));
+    startActors("coordinator", 2, 0, startWindowMillis, job::runCoordinator);
+    return List.of(job);
+  }
+
+  /** Jobs run one at a time, and some commit only after later jobs, rollbacks and expiries. */
+  private List<JobActors> startHistoryScenario() {
+    List<JobActors> jobs = drawJobs(6);
+    TableActors maintenance = new TableActors(world);
+    List<Consumer<Table>> steps = new ArrayList<>();
+    for (JobActors job : jobs) {
+      switch (world.random().nextInt(3)) {
+        case 0 -> steps.add(0, maintenance::runRollback);
+        case 1 -> steps.add(0, maintenance::runExpiry);
+        default -> {}
+      }
+      steps.add(
+          world.random().nextBoolean() ? 0 : Math.min(steps.size(), world.random().nextInt(6)),
+          job::runCommitter);
+      steps.add(0, job::runWorker);
+    }
+    for (int index = 0; index < steps.size(); index++) {
+      startActors("step", 1, index * HISTORY_STEP_MILLIS, 1, steps.get(index));
+    }
+    return jobs;
+  }
+
+  private List<JobActors> drawJobs(int jobCount) {
+    return IntStream.range(0, jobCount)
+        .mapToObj(
+            index -> {
+              boolean isRewrite = world.random().nextInt(3) == 0;
+              List<WriteMode> modes =
+                  Stream.of(WriteMode.values())
+                      .filter(mode -> mode.isRewrite() == isRewrite)
+                      .toList();
+              return new JobActors(
+                  world, "job-" + index, modes.get(world.random().nextInt(modes.size())), false);
+            })
+        .toList();
   }
 
   private void startFaultyActors(List<JobActors> jobs) {
