@@ -6,6 +6,8 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +41,21 @@ public final class FilesCommand implements Runnable {
     Table openedTable = table.openTable();
     TableHead head = openedTable.loadHead();
     Snapshot snapshot = head.getSnapshot(version);
-    PartitionSpec spec = head.getSpec(snapshot);
+    Map<Integer, PartitionSpec> specs = new ConcurrentHashMap<>();
     List<FileEntry> files =
         SnapshotFiles.mapDataFiles(
             openedTable.getEnvironment(),
             head.metadata(),
             snapshot,
-            file ->
-                new FileEntry(
-                    file.location(),
-                    file.recordCount(),
-                    file.fileSizeInBytes(),
-                    spec.isPartitioned() ? spec.partitionToPath(file.partition()) : null));
+            file -> {
+              PartitionSpec spec =
+                  specs.computeIfAbsent(file.specId(), specId -> head.getSpec(snapshot, specId));
+              return new FileEntry(
+                  file.location(),
+                  file.recordCount(),
+                  file.fileSizeInBytes(),
+                  spec.isPartitioned() ? spec.partitionToPath(file.partition()) : null);
+            });
     output.printResult(
         new FileList(
             snapshot.sequenceNumber(),

@@ -31,10 +31,10 @@ public final class HistoryCommand implements Runnable {
       String committedAt,
       @Nullable String jobId,
       @Nullable String mode,
-      long rowCount,
-      long addedRowCount,
-      long fileCount,
-      long sizeBytes,
+      @Nullable Long rowCount,
+      @Nullable Long addedRowCount,
+      @Nullable Long fileCount,
+      @Nullable Long sizeBytes,
       List<String> tags) {}
 
   private record History(long currentVersion, List<Version> versions) {}
@@ -69,10 +69,10 @@ public final class HistoryCommand implements Runnable {
         Instant.ofEpochMilli(snapshot.timestampMillis()).toString(),
         summary.get(TableHead.JOB_ID_PROPERTY),
         summary.get(TableHead.MODE_PROPERTY),
-        Long.parseLong(summary.get("total-records")),
-        Long.parseLong(summary.get("added-records")),
-        Long.parseLong(summary.get("total-data-files")),
-        Long.parseLong(summary.get("total-files-size")),
+        findNumber(summary, "total-records"),
+        findNumber(summary, "added-records"),
+        findNumber(summary, "total-data-files"),
+        findNumber(summary, "total-files-size"),
         head.metadata().refs().entrySet().stream()
             .filter(
                 ref ->
@@ -80,5 +80,11 @@ public final class HistoryCommand implements Runnable {
             .map(Map.Entry::getKey)
             .sorted()
             .toList());
+  }
+
+  /** Another engine may omit any count. */
+  private static @Nullable Long findNumber(Map<String, String> summary, String name) {
+    String value = summary.get(name);
+    return value == null ? null : Long.valueOf(value);
   }
 }

@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -94,7 +95,7 @@ public final class CatalogClient {
             .withName(identifier.name())
             .withSchema(spec.schema())
             .withPartitionSpec(spec)
-            .setProperties(tableProperties)
+            .setProperties(new HashMap<>(tableProperties))
             .build();
     return sendRequest(
         table,

@@ -10,6 +10,9 @@ import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +21,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param openState read before {@code head}
  * @param head null if the table does not exist
- * @param parentManifests the live manifests of the current version; empty for an overwrite
+ * @param parentManifests the live manifests of the current version; empty without {@link
+ *     #getParent}
+ * @param deleteManifests the live delete manifests that the new version inherits
  */
 record CommitBase(
     JobStateMachine.Observation openState,
     @Nullable TableHead head,
-    List<ManifestDescriptor> parentManifests) {
+    List<ManifestDescriptor> parentManifests,
+    List<ManifestFile> deleteManifests) {
   /**
    * Refuses a job that {@code head} already contains (rule 26), and reads the parent's manifest
    * list if the job's mode needs it.
    */
   static CommitBase read(Job job, JobStateMachine.Observation openState, @Nullable TableHead head) {
+    StateReconciler reconciler = new StateReconciler(job.getTable(), job.getId());
+    reconciler.checkTableUuid(openState.state(), Optional.ofNullable(head));
     if (head != null) {
-      StateReconciler reconciler = new StateReconciler(job.getTable(), job.getId());
-      if (head.findSnapshotOfJob(job.getId()).isPresent()) {
+      if (head.hasPublished(job.getId())) {
         // The state changes in any case, so the committer reads it again and reports the outcome.
         reconciler.recordCommit(openState, head);
         throw StagewriteException.of(
@@ -39,16 +46,32 @@ record CommitBase(
       }
       reconciler.checkUnpublished(head, job.getPlan().baseVersion());
     }
+    Snapshot parent = getParent(job, head);
+    boolean inheritsDeletes =
+        job.getTable().isInCatalog() && job.getPlan().mode() != WriteMode.OVERWRITE;
     return new CommitBase(
         openState,
         head,
-        head == null || job.getPlan().mode() == WriteMode.OVERWRITE
+        parent == null
             ? List.of()
-            : SnapshotFiles.readManifestList(
-                    job.getTable().getStore(), head.metadata().currentSnapshot())
-                .stream()
+            : SnapshotFiles.readManifestList(job.getTable().getStore(), parent).stream()
                 .filter(manifest -> manifest.countLiveFiles() > 0)
+                .toList(),
+        parent == null || !inheritsDeletes
+            ? List.of()
+            : parent.deleteManifests(job.getTable().getFileIo()).stream()
+                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
                 .toList());
+  }
+
+  /**
+   * Returns the parent of a job's snapshot. Only in a catalog does a full overwrite have one (rule
+   * 20).
+   */
+  static @Nullable Snapshot getParent(Job job, @Nullable TableHead head) {
+    return head == null || (job.getPlan().mode() == WriteMode.OVERWRITE && !head.isInCatalog())
+        ? null
+        : head.metadata().currentSnapshot();
   }
 
   /** Returns the current version, or 0 if the table does not exist. */

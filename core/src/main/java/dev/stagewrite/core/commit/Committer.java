@@ -408,7 +408,9 @@ public final class Committer {
   private void recordResult(
       JobStateMachine.Observation intentState, VersionBuilder.Candidate candidate) {
     try {
-      table.createPointerRecord(candidate.update().pointerValue());
+      if (!table.isInCatalog()) {
+        table.createPointerRecord(candidate.update().pointerValue());
+      }
       stateMachine.writeState(
           intentState, intentState.state().toCommitted(candidate.result(), candidate.tableUuid()));
     } catch (StagewriteException e) {

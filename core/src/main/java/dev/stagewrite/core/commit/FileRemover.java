@@ -59,6 +59,20 @@ final class FileRemover {
     }
   }
 
+  /** Selects every file. */
+  record FullSelector() implements Selector {
+    @Override
+    public boolean mayOverlap(ManifestDescriptor manifest) {
+      return true;
+    }
+
+    @Override
+    public boolean isReplaced(DataFile file) {
+      return true;
+    }
+  }
+
+  private final Set<String> removedFiles = ConcurrentHashMap.newKeySet();
   private final Job job;
   private final Selector selector;
   private final int formatVersion;
@@ -90,6 +104,11 @@ final class FileRemover {
         .toList();
   }
 
+  /** Returns the files that {@link #rewriteManifests} has marked as deleted. */
+  Set<String> getRemovedFiles() {
+    return removedFiles;
+  }
+
   private Result rewriteManifest(
       ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
     Table table = job.getTable();
@@ -108,6 +127,7 @@ final class FileRemover {
     for (DataFile file : liveFiles) {
       if (selector.isReplaced(file)) {
         encoder.deleteFile(file);
+        removedFiles.add(file.location());
         deletedSizeBytes += file.fileSizeInBytes();
       } else {
         encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
@@ -123,7 +143,7 @@ final class FileRemover {
   /**
    * Reads the snapshot id of each entry, which Iceberg's public manifest reader does not expose.
    */
-  private static List<Long> readSnapshotIds(ManifestDescriptor manifest, byte[] content) {
+  static List<Long> readSnapshotIds(ManifestDescriptor manifest, byte[] content) {
     List<Long> snapshotIds = new ArrayList<>();
     try (CloseableIterable<StructLike> entries =
         InternalData.read(FileFormat.AVRO, new InMemoryInputFile(content))

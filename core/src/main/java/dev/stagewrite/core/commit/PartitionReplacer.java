@@ -1,6 +1,7 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
@@ -110,6 +111,11 @@ final class PartitionReplacer implements FileRemover.Selector {
 
   @Override
   public boolean mayOverlap(ManifestDescriptor manifest) {
+    if (!partitions.isEmpty() && manifest.specId() != spec.specId()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' cannot overwrite partitions of spec id %d, because the table also has files of spec id %d. Compact those first, or use --where",
+          job.getId(), spec.specId(), manifest.specId());
+    }
     List<Types.NestedField> fields = spec.partitionType().fields();
     return partitions.stream()
         .anyMatch(
@@ -127,6 +133,9 @@ final class PartitionReplacer implements FileRemover.Selector {
       ManifestDescriptor.FieldSummary summary, Type type, @Nullable ByteBuffer encodedValue) {
     if (encodedValue == null) {
       return summary.containsNull();
+    }
+    if (Boolean.TRUE.equals(summary.containsNan())) {
+      return true;
     }
     Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
     Object value = Conversions.fromByteBuffer(type, encodedValue);

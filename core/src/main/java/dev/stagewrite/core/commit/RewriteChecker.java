@@ -76,7 +76,8 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
       List<RangeRecord> ranges,
       StagedTotals totals,
       List<ManifestDescriptor> manifests,
-      long version) {
+      long version,
+      boolean hasDeleteFiles) {
     List<ManifestDescriptor> newManifests =
         manifests.stream().filter(manifest -> manifest.sequenceNumber() == version).toList();
     long matchedRowCount =
@@ -94,7 +95,7 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
         job.getPlan().mode() == WriteMode.UPSERT
             || job.getPlan().mode() == WriteMode.OVERWRITE_WHERE;
     if (foundFileCount != namedFileCount
-        || totals.rowCount() < keptRowCount
+        || (!hasDeleteFiles && totals.rowCount() < keptRowCount)
         || (!addsRows && totals.rowCount() > keptRowCount)) {
       throw StagewriteException.of(
           ErrorCode.VERIFICATION_MISMATCH,

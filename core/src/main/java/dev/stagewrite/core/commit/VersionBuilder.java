@@ -1,8 +1,11 @@
 package dev.stagewrite.core.commit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
@@ -12,6 +15,7 @@ import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.VersionPointer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +48,7 @@ final class VersionBuilder {
 
   /**
    * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a job that
-   * removes some files.
+   * removes some files, or whose table is in a catalog.
    */
   static Candidate buildVersion(Job job, List<RangeRecord> ranges, CommitBase base) {
     Table table = job.getTable();
@@ -55,17 +59,7 @@ final class VersionBuilder {
             : DefinitionChecker.reconcileSchema(job, head.metadata());
     MetadataEditor editor = new MetadataEditor(table, head);
     editor.setProperties(job.getPlan().properties());
-    FileRemover remover =
-        new FileRemover(
-            job,
-            job.getPlan().mode().isRewrite()
-                ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
-                : new PartitionReplacer(job, ranges, schema),
-            specId ->
-                specId == job.getSpec().specId()
-                    ? job.getSpec().toUnbound().bind(schema)
-                    : Objects.requireNonNull(head).metadata().spec(specId),
-            editor.getFormatVersion());
+    FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());
 
     long version = editor.getNextSequenceNumber();
     long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
@@ -90,13 +84,29 @@ final class VersionBuilder {
             totals.fileCount(),
             totals.sizeBytes(),
             job.getPlan().mode().isRewrite()
-                ? RewriteChecker.countMatchedRows(job, ranges, totals, manifests, version)
+                ? RewriteChecker.countMatchedRows(
+                    job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty())
                 : countRemovedRows(job, head, manifests, version));
-    Snapshot parent =
-        head == null || job.getPlan().mode() == WriteMode.OVERWRITE
-            ? null
-            : head.metadata().currentSnapshot();
-    Long parentId = parent == null ? null : parent.snapshotId();
+    Snapshot parent = CommitBase.getParent(job, head);
+    // A catalog accepts a snapshot without a parent under a used sequence number (rule 20).
+    Long parentId =
+        parent != null
+            ? Long.valueOf(parent.snapshotId())
+            : table.isInCatalog() ? Long.valueOf(snapshotId ^ 1) : null;
+    List<ManifestDescriptor> deleteManifests =
+        table
+            .getEnvironment()
+            .parallelism()
+            .map(
+                base.deleteManifests(),
+                manifest ->
+                    new DeleteFileRemover(
+                            job,
+                            Objects.requireNonNull(head).metadata(),
+                            editor.getFormatVersion(),
+                            snapshotId,
+                            version)
+                        .carryManifest(manifest, remover.getRemovedFiles()));
     Map<String, String> summary =
         summarizeVersion(
             job,
@@ -105,13 +115,22 @@ final class VersionBuilder {
             manifests,
             rewrites.stream().mapToLong(FileRemover.Result::deletedSizeBytes).sum());
 
+    summarizeDeleteFiles(deleteManifests, summary);
+
     Location manifestList =
         table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
     editor.setDefinition(schema, job.getSpec());
+    JsonNode sortOrder = job.getPlan().definition().sortOrderJson();
+    if (sortOrder != null) {
+      editor.setSortOrder(sortOrder.get("fields"));
+    }
 
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
-    PointerUpdate update = table.prepareUpdate(head);
-    Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
+    if (head != null && head.isInCatalog()) {
+      editor.setProperties(listJobPropertyChanges(table, head, result));
+    }
+    VersionPointer.PreparedUpdate prepared =
+        table.getPointer().prepareCommit(head, editor, base.openState().state().openedAtMillis());
     Map<Location, Supplier<byte[]>> files = new LinkedHashMap<>();
     files.put(
         manifestList,
@@ -122,14 +141,35 @@ final class VersionBuilder {
                 parentId,
                 version,
                 manifests,
+                deleteManifests,
                 StateReconciler.encodeProperty(base.openState().state())));
-    files.put(metadataFile, () -> editor.encodeMetadata(metadataFile));
-    return new Candidate(files, update, result, editor.getTableUuid());
+    files.putAll(prepared.files());
+    return new Candidate(files, prepared.update(), result, editor.getTableUuid());
+  }
+
+  private static FileRemover createRemover(
+      Job job,
+      List<RangeRecord> ranges,
+      @Nullable TableHead head,
+      Schema schema,
+      int formatVersion) {
+    return new FileRemover(
+        job,
+        job.getPlan().mode().isRewrite()
+            ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
+            : job.getPlan().mode() == WriteMode.OVERWRITE
+                ? new FileRemover.FullSelector()
+                : new PartitionReplacer(job, ranges, schema),
+        specId ->
+            specId == job.getSpec().specId()
+                ? job.getSpec().toUnbound().bind(schema)
+                : Objects.requireNonNull(head).metadata().spec(specId),
+        formatVersion);
   }
 
   private static long countRemovedRows(
       Job job, @Nullable TableHead head, List<ManifestDescriptor> manifests, long version) {
-    if (head != null && job.getPlan().mode() == WriteMode.OVERWRITE) {
+    if (head != null && !head.isInCatalog() && job.getPlan().mode() == WriteMode.OVERWRITE) {
       return Long.parseLong(head.metadata().currentSnapshot().summary().get("total-records"));
     }
     return manifests.stream()
@@ -172,9 +212,12 @@ final class VersionBuilder {
           newManifests.stream().mapToLong(ManifestDescriptor::deletedFileCount).sum());
       putNumber.accept("removed-files-size", deletedSizeBytes);
     }
-    long parentSizeBytes =
-        parent == null ? 0 : Long.parseLong(parent.summary().get("total-files-size"));
-    putNumber.accept("total-files-size", parentSizeBytes + result.sizeBytes() - deletedSizeBytes);
+    String parentSizeBytes = parent == null ? "0" : parent.summary().get("total-files-size");
+    if (parentSizeBytes != null) {
+      putNumber.accept(
+          "total-files-size",
+          Long.parseLong(parentSizeBytes) + result.sizeBytes() - deletedSizeBytes);
+    }
     putNumber.accept(
         "total-records",
         manifests.stream()
@@ -182,8 +225,37 @@ final class VersionBuilder {
             .sum());
     putNumber.accept(
         "total-data-files", manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum());
-    List.of("total-delete-files", "total-position-deletes", "total-equality-deletes")
-        .forEach(name -> summary.put(name, "0"));
     return summary;
+  }
+
+  private static void summarizeDeleteFiles(
+      List<ManifestDescriptor> deleteManifests, Map<String, String> summary) {
+    long fileCount = deleteManifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum();
+    summary.put("total-delete-files", String.valueOf(fileCount));
+    if (fileCount == 0) {
+      summary.put("total-position-deletes", "0");
+      summary.put("total-equality-deletes", "0");
+    }
+  }
+
+  /** Sets this job's property, and removes those of the jobs that are COMMITTED (rule 20). */
+  private static Map<String, String> listJobPropertyChanges(
+      Table table, TableHead head, CommitResult result) {
+    String prefix = TableHead.JOB_PROPERTY_PREFIX;
+    Map<String, String> changes = new TreeMap<>();
+    JobStateMachine.findStates(
+            table,
+            head.metadata().properties().keySet().stream()
+                .filter(key -> key.startsWith(prefix))
+                .map(key -> key.substring(prefix.length()))
+                .toList())
+        .forEach(
+            (jobId, state) -> {
+              if (state.status() == JobState.Status.COMMITTED) {
+                changes.put(prefix + jobId, "");
+              }
+            });
+    changes.put(prefix + result.jobId(), result.encodeProperty());
+    return changes;
   }
 }

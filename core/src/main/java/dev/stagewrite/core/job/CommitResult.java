@@ -1,7 +1,9 @@
 package dev.stagewrite.core.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.table.TableHead;
 import java.util.Map;
 import java.util.function.Function;
@@ -26,6 +28,9 @@ public record CommitResult(
   private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
 
+  private static final RecordFormat<CommitResult> FORMAT =
+      RecordFormat.of("result", CommitResult.class, 2);
+
   /** Reads the result from the summary of the job's snapshot. */
   public static CommitResult of(Snapshot snapshot) {
     Function<String, String> property = name -> requireNonNull(snapshot.summary().get(name), name);
@@ -38,6 +43,22 @@ public record CommitResult(
         Long.parseLong(property.apply("added-data-files")),
         Long.parseLong(property.apply("added-files-size")),
         removedRowCount == null ? null : Long.valueOf(removedRowCount));
+  }
+
+  /** Reads the result of a job of which {@link TableHead#hasPublished} is true. */
+  public static CommitResult of(TableHead head, String jobId) {
+    String key = TableHead.JOB_PROPERTY_PREFIX + jobId;
+    return head.findSnapshotOfJob(jobId)
+        .map(CommitResult::of)
+        .orElseGet(
+            () ->
+                FORMAT.decodeRecord(
+                    requireNonNull(head.metadata().properties().get(key)).getBytes(UTF_8), key));
+  }
+
+  /** Returns the value of the job's table property, which outlives its snapshot. */
+  public String encodeProperty() {
+    return new String(FORMAT.encodeRecord(this), UTF_8);
   }
 
   /** Returns the snapshot summary properties that {@link #of} reads. */

@@ -126,6 +126,7 @@ public final class JobOpener {
       if (plan != null && plan.id().equals(state.planId())) {
         return new OpenedJob(state, new Job(table, jobId, state, plan.plan()), true);
       }
+      checkTableUuid(jobId, state);
       plan = plan != null ? plan : writePlan(jobId, options, planner, table.findHead());
       stateMachine.writeState(current, createOpenState(plan, state.revision() + 1));
     }
@@ -147,6 +148,7 @@ public final class JobOpener {
   }
 
   private OpenedJob resumeJob(String jobId, Map<String, String> options, JobState state) {
+    checkTableUuid(jobId, state);
     Job job;
     try {
       job = state.hasEnded() ? null : Job.load(table, jobId, state);
@@ -168,6 +170,12 @@ public final class JobOpener {
               : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
     return new OpenedJob(state, job, false);
+  }
+
+  private void checkTableUuid(String jobId, JobState state) {
+    if (table.isInCatalog()) {
+      new StateReconciler(table, jobId).checkTableUuid(state, table.findHead());
+    }
   }
 
   private PlanWriter.WrittenPlan writePlan(
@@ -195,7 +203,7 @@ public final class JobOpener {
         null,
         null,
         null,
-        null,
+        plan.tableUuid(),
         false);
   }
 

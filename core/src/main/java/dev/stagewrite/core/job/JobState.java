@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param intent present while COMMITTING
  * @param result present once COMMITTED
  * @param abortReason present once ABORTED
- * @param tableUuid present once COMMITTED, except in format version 1
+ * @param tableUuid always present for a catalog table; otherwise once COMMITTED, except in format
+ *     version 1
  * @param isExpired whether expiry may have dropped the job's version
  */
 public record JobState(
@@ -95,7 +96,7 @@ public record JobState(
         null,
         null,
         null,
-        null,
+        tableUuid,
         false);
   }
 
@@ -161,7 +162,7 @@ public record JobState(
         update,
         commitResult,
         reason,
-        null,
+        tableUuid,
         false);
   }
 }

@@ -97,14 +97,9 @@ public final class JobStateMachine {
       // The head is read first, because it refuses a pointer that was restored to the intent's
       // base.
       TableHead head = table.findHead().orElse(null);
-      if (head == null && intent.baseEtag() != null) {
-        throw table.describeContradiction(
-            "the version pointer is missing, although job '" + jobId + "' read it");
-      }
-      if (head == null || head.pointerEtag().equals(intent.baseEtag())) {
-        // Once this request is answered the pointer has left the base, so no delayed copy applies.
-        table.applyUpdate(intent);
-      } else if (head.findSnapshotOfJob(jobId).isPresent()) {
+      if (table.getPointer().canApply(intent, head)) {
+        table.getPointer().resolveUpdate(intent);
+      } else if (requireNonNull(head).hasPublished(jobId)) {
         current =
             new StateReconciler(table, jobId)
                 .recordCommit(current, head)

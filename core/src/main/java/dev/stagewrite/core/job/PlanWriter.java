@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
@@ -16,13 +17,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Validates a job's definition, and stores it under a new plan id (rule 1). */
 record PlanWriter(Table table, int rangeSize) {
   private static final int CHUNK_SIZE = 1000;
 
   /** A stored plan that no state names yet. */
-  record WrittenPlan(String id, String hash, JobPlan plan) {}
+  record WrittenPlan(String id, String hash, JobPlan plan, @Nullable String tableUuid) {}
 
   static int checkBatchCount(int batchCount) {
     if (batchCount < 0 || batchCount > JobOpener.MAXIMUM_BATCH_COUNT) {
@@ -49,6 +51,13 @@ record PlanWriter(Table table, int rangeSize) {
     List<Stage> stages = reserveIndexes(definition.stages());
     List<?> inputs = definition.batchInputs();
     checkBatchCount(inputs.size());
+    String tableUuid =
+        table.getPointer() instanceof CatalogPointer catalog
+            ? catalog.prepareTable(
+                head,
+                definition.definition().parseSpec(),
+                TableProperties.getFormatVersion(definition.properties()))
+            : null;
     String planId = table.getEnvironment().generateUuid();
     Location prefix = table.getLayout().getPlanPrefix(jobId, planId);
     Parallelism parallelism = table.getEnvironment().parallelism();
@@ -107,7 +116,7 @@ record PlanWriter(Table table, int rangeSize) {
     parallelism.forEach(
         List.copyOf(lastFiles.entrySet()),
         file -> table.getStore().putObject(file.getKey(), file.getValue(), WriteCondition.NONE));
-    return new WrittenPlan(planId, Digests.computeSha256(header), plan);
+    return new WrittenPlan(planId, Digests.computeSha256(header), plan, tableUuid);
   }
 
   private static List<Stage> reserveIndexes(List<StageDefinition> definitions) {

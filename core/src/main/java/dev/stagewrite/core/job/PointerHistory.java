@@ -34,7 +34,7 @@ public final class PointerHistory {
    * was ahead of it. Pointer records cover every other head, for which this sends no request.
    */
   public void checkHead(Optional<TableHead> head) {
-    if (head.filter(TableHead::hasChecksum).isPresent()) {
+    if (table.isInCatalog() || head.filter(TableHead::hasChecksum).isPresent()) {
       return;
     }
     long number = head.map(TableHead::getNumber).orElse(0L);

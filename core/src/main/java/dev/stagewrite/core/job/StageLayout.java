@@ -24,10 +24,11 @@ public record StageLayout(
 
   /** Returns whether {@code location} is a key that {@link #getFile} gives to a batch. */
   boolean isFileOfBatch(Location location, int batchIndex) {
-    int rootLength =
-        location
-            .uri()
-            .lastIndexOf(getFileUriPrefix(batchIndex).substring(table.root().uri().length()));
+    String prefix = getFileUriPrefix(batchIndex);
+    if (location.uri().startsWith(prefix) || !prefix.startsWith(table.root() + "/")) {
+      return location.uri().startsWith(prefix);
+    }
+    int rootLength = location.uri().lastIndexOf(prefix.substring(table.root().uri().length()));
     return rootLength > 0 && table.isRoot(new Location(location.uri().substring(0, rootLength)));
   }
 

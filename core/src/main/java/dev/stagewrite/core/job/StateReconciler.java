@@ -66,7 +66,7 @@ public final class StateReconciler {
       JobState state = observation.map(JobStateMachine.Observation::state).orElse(null);
       if (state != null && state.status() != JobState.Status.OPEN) {
         checkCommit(state, head);
-      } else if (head.flatMap(found -> found.findSnapshotOfJob(jobId)).isPresent()) {
+      } else if (head.filter(found -> found.hasPublished(jobId)).isPresent()) {
         recordCommit(observation.orElse(null), head.get());
         continue;
       }
@@ -80,11 +80,16 @@ public final class StateReconciler {
    */
   public Optional<JobStateMachine.Observation> recordCommit(
       JobStateMachine.@Nullable Observation previous, TableHead head) {
-    Snapshot snapshot = head.findSnapshotOfJob(jobId).orElseThrow();
-    JobState state = previous != null ? previous.state() : rebuildOpenState(snapshot);
+
+    JobState state =
+        previous != null
+            ? previous.state()
+            : head.findSnapshotOfJob(jobId)
+                .map(this::rebuildOpenState)
+                .orElseGet(() -> createUnknownState(head.metadata().lastUpdatedMillis()));
     table.ensurePointerRecord(head);
     return stateMachine.writeState(
-        previous, state.toCommitted(CommitResult.of(snapshot), head.metadata().uuid()));
+        previous, state.toCommitted(CommitResult.of(head, jobId), head.metadata().uuid()));
   }
 
   /**
@@ -106,6 +111,20 @@ public final class StateReconciler {
     }
   }
 
+  /** Refuses a job that was opened on an earlier catalog table of this name (rule 19). */
+  public void checkTableUuid(JobState state, Optional<TableHead> head) {
+    if (table.isInCatalog() && !belongsToTable(state, head)) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' is %s and belongs to an earlier table %s with tableUuid=%s, which was dropped or renamed. Use another job id",
+          jobId, state.status(), table.getLocation(), state.tableUuid());
+    }
+  }
+
+  /** Returns whether {@code state} has the UUID of the table of {@code head}. */
+  public static boolean belongsToTable(JobState state, Optional<TableHead> head) {
+    return head.filter(found -> found.metadata().uuid().equals(state.tableUuid())).isPresent();
+  }
+
   /** Refuses a COMMITTED {@code state} that {@code head}, which was read after it, contradicts. */
   public void checkCommit(JobState state, Optional<TableHead> head) {
     Optional<String> contradiction = findContradiction(state, head);
@@ -124,6 +143,10 @@ public final class StateReconciler {
     CommitResult result = state.result();
     if (result == null) {
       return Optional.empty();
+    }
+    if (head.filter(TableHead::isInCatalog).isPresent()) {
+      // Other engines expire versions without a mark, and reuse the table's name.
+      return belongsToTable(state, head) ? findExclusion(state, head.get()) : Optional.empty();
     }
     boolean lacksSnapshot =
         state.tableUuid() != null
@@ -202,7 +225,7 @@ public final class StateReconciler {
             () -> {
               List<Runnable> listings =
                   new ArrayList<>(List.of(() -> new PointerHistory(table).checkHead(head)));
-              if (head.isEmpty()) {
+              if (head.isEmpty() && !table.isInCatalog()) {
                 listings.add(() -> NewTableChecker.checkLocation(table));
               }
               table.getEnvironment().parallelism().forEach(listings, Runnable::run);
@@ -271,19 +294,23 @@ public final class StateReconciler {
             .get(STATE_PROPERTY);
     return record != null
         ? JobState.FORMAT.decodeRecord(record.getBytes(UTF_8), location)
-        : new JobState(
-            JobState.Status.OPEN,
-            0,
-            UNKNOWN,
-            UNKNOWN,
-            List.of(),
-            UNKNOWN,
-            snapshot.timestampMillis(),
-            snapshot.timestampMillis(),
-            null,
-            null,
-            null,
-            null,
-            false);
+        : createUnknownState(snapshot.timestampMillis());
+  }
+
+  private static JobState createUnknownState(long timeMillis) {
+    return new JobState(
+        JobState.Status.OPEN,
+        0,
+        UNKNOWN,
+        UNKNOWN,
+        List.of(),
+        UNKNOWN,
+        timeMillis,
+        timeMillis,
+        null,
+        null,
+        null,
+        null,
+        false);
   }
 }

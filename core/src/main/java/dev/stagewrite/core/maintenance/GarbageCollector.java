@@ -3,7 +3,6 @@ package dev.stagewrite.core.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.Parallelism;
-import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.PointerHistory;
@@ -64,12 +63,7 @@ public final class GarbageCollector {
     List<ObjectInfo> looseObjects = new ArrayList<>();
     List<Location> jobPrefixes = new ArrayList<>();
     List<ObjectStore.IncompleteUpload> uploads = new ArrayList<>();
-    for (Location prefix :
-        List.of(
-            layout.getDataPrefix(),
-            layout.getMetadataPrefix(),
-            layout.getJobsPrefix(),
-            layout.getExchangePrefix())) {
+    for (Location prefix : getParentPrefixes()) {
       store.forEachPage(
           prefix,
           ObjectStore.Depth.CHILDREN,
@@ -87,7 +81,11 @@ public final class GarbageCollector {
                     uploads.stream().map(upload -> getOwnerName(upload.location())))
                 .distinct()
                 .toList());
-    new PointerHistory(table).checkHead(table.findHead());
+    Optional<TableHead> firstHead = table.findHead();
+    new PointerHistory(table).checkHead(firstHead);
+    if (table.isInCatalog()) {
+      states.values().removeIf(state -> !StateReconciler.belongsToTable(state, firstHead));
+    }
     List<String> abortedJobs = resolveJobs(states, isDryRun);
     List<String> activeJobs =
         states.keySet().stream()
@@ -109,8 +107,9 @@ public final class GarbageCollector {
                     .readSnapshots(head.metadata().snapshots(), manifest -> true));
     for (Snapshot snapshot :
         evidence.head().map(head -> head.metadata().snapshots()).orElse(List.of())) {
-      String jobId = CommitResult.of(snapshot).jobId();
-      if (!isDryRun && unknownLocations.removeAll(getJobPrefixes(jobId))) {
+      String jobId =
+          snapshot.summary() == null ? null : snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
+      if (jobId != null && !isDryRun && unknownLocations.removeAll(getJobPrefixes(jobId))) {
         new StateReconciler(table, jobId).reconcileState();
       }
     }
@@ -120,7 +119,8 @@ public final class GarbageCollector {
         .forEach(
             List.copyOf(states.entrySet()),
             job -> deleteJobGarbage(job.getKey(), job.getValue(), evidence, deleter));
-    Predicate<Location> isOldMetadata = findOldMetadata(evidence.head());
+    Predicate<Location> isOldMetadata =
+        findOldMetadata(evidence.head().filter(head -> !head.isInCatalog()));
     deleter.deleteObjects(
         looseObjects.stream()
             .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
@@ -208,12 +208,18 @@ public final class GarbageCollector {
     return table.callWithHead(
         head -> {
           states.forEach(
-              (jobId, state) -> new StateReconciler(table, jobId).checkCommit(state, head));
+              (jobId, state) -> {
+                StateReconciler reconciler = new StateReconciler(table, jobId);
+                reconciler.checkTableUuid(state, head);
+                reconciler.checkCommit(state, head);
+              });
           ReferencedFiles files =
               head.map(readReferences).orElseGet(() -> new ReferencedFiles(table));
           parallelism
               .limitTo(JOB_CONCURRENCY)
-              .forEach(List.copyOf(files.getJobIds()), files::verifyReferences);
+              .forEach(
+                  List.copyOf(table.isInCatalog() ? states.keySet() : files.getJobIds()),
+                  files::verifyReferences);
           if (!isDryRun) {
             head.ifPresent(table::ensurePointerRecord);
           }
@@ -221,7 +227,10 @@ public final class GarbageCollector {
         });
   }
 
-  /** A snapshot references a file of another job only if its parent does. */
+  /**
+   * A snapshot references a file of another job only if its parent does, unless another engine
+   * wrote it.
+   */
   private ReferencedFiles readJobReferences(String jobId, TableHead head) {
     Snapshot ownSnapshot = head.findSnapshotOfJob(jobId).orElse(null);
     return ownSnapshot != null
@@ -229,7 +238,11 @@ public final class GarbageCollector {
             .readSnapshots(
                 List.of(ownSnapshot), manifest -> manifest.snapshotId() == ownSnapshot.snapshotId())
         : new ReferencedFiles(table)
-            .readSnapshots(head.findSnapshotsWithExpiredParent(), manifest -> true);
+            .readSnapshots(
+                head.isInCatalog()
+                    ? head.metadata().snapshots()
+                    : head.findSnapshotsWithExpiredParent(),
+                manifest -> true);
   }
 
   private void deleteJobGarbage(String jobId, JobState state, Evidence evidence, Deleter deleter) {
@@ -239,10 +252,13 @@ public final class GarbageCollector {
             ? layout.getJobPrefix(jobId)
             : layout.getPlanPrefix(jobId, state.planId());
     Predicate<Location> isReferenced = evidence.files().loadReferences(jobId);
+    boolean keepsProfile =
+        isRetained || table.getEnvironment().clock().millis() < state.deadlineMillis();
     Predicate<Location> isGarbage =
         location ->
             isProbe(location)
                 || !(isReferenced.test(location)
+                    || (keepsProfile && location.equals(layout.getProfile(jobId)))
                     || (isRetained
                         && (planPrefix.relativize(location).isPresent()
                             || layout
@@ -289,12 +305,22 @@ public final class GarbageCollector {
             && !retainedNames.contains(location.getName());
   }
 
-  /**
-   * Returns the second segment of the path below the table, which for a job's object is the job id.
-   */
+  /** Returns the prefixes that have one child for each job. */
+  private List<Location> getParentPrefixes() {
+    return List.of(
+        layout.getDataPrefix(),
+        layout.getMetadataPrefix(),
+        layout.getJobsPrefix(),
+        layout.getExchangePrefix());
+  }
+
+  /** Returns the job id in the key of a job's object, and otherwise an empty string. */
   private String getOwnerName(Location location) {
-    String[] segments = table.getLocation().relativize(location).orElse("").split("/", 3);
-    return segments.length == 3 ? segments[1] : "";
+    return getParentPrefixes().stream()
+        .flatMap(prefix -> prefix.relativize(location).stream())
+        .findFirst()
+        .map(path -> path.substring(0, Math.max(0, path.indexOf('/'))))
+        .orElse("");
   }
 
   private static boolean isProbe(Location location) {

@@ -28,7 +28,7 @@ final class PrefixLister {
 
   /** Waits until listings reflect every earlier write. */
   void awaitFreshListings() {
-    Duration staleness = store.getListingStaleness(table.getLocation());
+    Duration staleness = store.getListingStaleness(table.getLayout().root());
     if (!staleness.isZero()) {
       table.getEnvironment().sleeper().sleep(staleness);
     }

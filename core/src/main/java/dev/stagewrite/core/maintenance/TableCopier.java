@@ -84,6 +84,8 @@ public final class TableCopier {
 
   /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
   public static CopyReport copyTable(Table source, Table target) {
+    source.checkNotInCatalog("copies");
+    target.checkNotInCatalog("copies");
     if (source.getLayout().isRoot(target.getLocation())) {
       throw StagewriteException.ofInvalidInput(
           "Cannot copy table %s to itself", source.getLocation());
@@ -186,7 +188,10 @@ public final class TableCopier {
                     target
                         .getStore()
                         .headObject(resolveFile(target, manifest.location().uri()))
-                        .orElseGet(() -> copyManifest(manifest, head.getSpec(snapshot)))));
+                        .orElseGet(
+                            () ->
+                                copyManifest(
+                                    manifest, head.getSpec(snapshot, manifest.specId())))));
     target.writeFile(
         copy,
         AvroRewriter.relocateManifestList(content, uri -> requireNonNull(manifestCopies.get(uri))));

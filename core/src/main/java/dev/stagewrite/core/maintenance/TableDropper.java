@@ -59,6 +59,7 @@ public final class TableDropper {
   private final PrefixLister lister;
 
   public TableDropper(Table table) {
+    table.checkNotInCatalog("dropping it");
     this.table = table.ignoreDropMarker();
     this.layout = table.getLayout();
     this.store = table.getStore();

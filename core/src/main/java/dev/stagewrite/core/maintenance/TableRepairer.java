@@ -69,6 +69,7 @@ public final class TableRepairer {
   private final PointerHistory history;
 
   public TableRepairer(Table table) {
+    table.checkNotInCatalog("repairs");
     this.table = table;
     this.layout = table.getLayout();
     this.store = table.getStore();

@@ -55,6 +55,7 @@ public final class VersionManager {
   private final Table table;
 
   public VersionManager(Table table) {
+    table.checkNotInCatalog("expiry, rollback and tags");
     this.table = table;
   }
 

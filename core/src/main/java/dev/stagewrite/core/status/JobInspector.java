@@ -100,10 +100,8 @@ public final class JobInspector {
   private static JobState inferState(String jobId, JobState state, Optional<TableHead> head) {
     return state.hasEnded()
         ? state
-        : head.flatMap(found -> found.findSnapshotOfJob(jobId))
-            .map(
-                snapshot ->
-                    state.toCommitted(CommitResult.of(snapshot), head.get().metadata().uuid()))
+        : head.filter(found -> found.hasPublished(jobId))
+            .map(found -> state.toCommitted(CommitResult.of(found, jobId), found.metadata().uuid()))
             .orElse(state);
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -36,7 +37,6 @@ public final class ManifestListEncoder {
           ManifestFile.PARTITION_SUMMARIES);
   private static final Schema VERSION_3_SCHEMA =
       TypeUtil.join(SCHEMA, new Schema(ManifestFile.FIRST_ROW_ID));
-  private static final int DATA_CONTENT = 0;
 
   private ManifestListEncoder() {}
 
@@ -47,6 +47,7 @@ public final class ManifestListEncoder {
       @Nullable Long parentId,
       long sequenceNumber,
       List<ManifestDescriptor> manifests,
+      List<ManifestDescriptor> deleteManifests,
       Map<String, String> properties) {
     Schema schema = formatVersion < 3 ? SCHEMA : VERSION_3_SCHEMA;
     InMemoryOutputFile file = new InMemoryOutputFile("manifest-list");
@@ -59,7 +60,10 @@ public final class ManifestListEncoder {
             .meta("sequence-number", String.valueOf(sequenceNumber))
             .meta("format-version", String.valueOf(formatVersion))
             .build()) {
-      for (ManifestDescriptor manifest : manifests) {
+      for (int index = 0; index < manifests.size() + deleteManifests.size(); index++) {
+        boolean isData = index < manifests.size();
+        ManifestDescriptor manifest =
+            isData ? manifests.get(index) : deleteManifests.get(index - manifests.size());
         List<StructLike> partitions =
             manifest.partitions().stream()
                 .map(
@@ -77,7 +81,7 @@ public final class ManifestListEncoder {
                 manifest.location().uri(),
                 manifest.sizeBytes(),
                 manifest.specId(),
-                DATA_CONTENT,
+                (isData ? ManifestContent.DATA : ManifestContent.DELETES).id(),
                 manifest.sequenceNumber(),
                 manifest.minimumSequenceNumber(),
                 manifest.snapshotId(),

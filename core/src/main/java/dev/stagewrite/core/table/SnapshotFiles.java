@@ -62,8 +62,8 @@ public final class SnapshotFiles {
   }
 
   /**
-   * Reads the manifest list of a snapshot that Stagewrite wrote. Unlike {@code
-   * Snapshot.allManifests}, it caches nothing.
+   * Reads the data manifests in a snapshot's list. Unlike {@code Snapshot.allManifests}, it caches
+   * nothing.
    */
   public static List<ManifestDescriptor> readManifestList(ObjectStore store, Snapshot snapshot) {
     return decodeManifestList(
@@ -80,15 +80,20 @@ public final class SnapshotFiles {
           SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
               .allManifests(new StoreFileIo(unused -> content))
               .stream()
+              .filter(manifest -> manifest.content() == ManifestContent.DATA)
               .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
               .toList();
     } catch (RuntimeException e) {
       throw describeCorruption(location, e);
     }
-    checkFileCount(
-        snapshot.manifestListLocation(),
-        manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum(),
-        Long.parseLong(snapshot.summary().get("total-data-files")));
+    String fileCount =
+        snapshot.summary() == null ? null : snapshot.summary().get("total-data-files");
+    if (fileCount != null) {
+      checkFileCount(
+          snapshot.manifestListLocation(),
+          manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum(),
+          Long.parseLong(fileCount));
+    }
     return manifests;
   }
 

@@ -19,28 +19,39 @@ import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An Iceberg table whose version pointer is {@code metadata/version-hint.text}. Thread-safe; it
- * caches nothing.
+ * An Iceberg table whose version pointer is {@code metadata/version-hint.text} or an entry of a
+ * REST catalog. Thread-safe; it caches no head.
  */
 public final class Table {
   private final Environment environment;
   private final TableLayout layout;
   private final boolean ignoresDropMarker;
 
-  private Table(Environment environment, TableLayout layout, boolean ignoresDropMarker) {
+  private final Location location;
+  private final VersionPointer pointer;
+
+  private Table(Environment environment, Location location, boolean ignoresDropMarker) {
     this.ignoresDropMarker = ignoresDropMarker;
     this.environment = environment;
-    this.layout = layout;
+    this.location = location;
+    this.pointer =
+        location.isCatalogTable()
+            ? new CatalogPointer(environment, location)
+            : new ObjectPointer(this);
+    this.layout =
+        pointer instanceof CatalogPointer catalog
+            ? catalog.createLayout()
+            : new TableLayout(location);
   }
 
-  /** Returns a handle for a table, which need not exist yet. */
+  /** Returns a handle for a table, which need not exist yet. It sends no request. */
   public static Table at(Environment environment, Location location) {
-    return new Table(environment, new TableLayout(location), false);
+    return new Table(environment, location, false);
   }
 
   /** Returns a handle that does not refuse a table that is being dropped. Only a drop uses it. */
   public Table ignoreDropMarker() {
-    return new Table(environment, layout, true);
+    return new Table(environment, location, true);
   }
 
   /**
@@ -63,7 +74,27 @@ public final class Table {
   }
 
   public Location getLocation() {
-    return layout.root();
+    return location;
+  }
+
+  public VersionPointer getPointer() {
+    return pointer;
+  }
+
+  public boolean isInCatalog() {
+    return location.isCatalogTable();
+  }
+
+  /**
+   * Refuses {@code operations} on a catalog table, where they would race with other engines (rule
+   * 23).
+   */
+  public void checkNotInCatalog(String operations) {
+    if (isInCatalog()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s is in a catalog; use one of the catalog's engines for %s",
+          location, operations);
+    }
   }
 
   public TableLayout getLayout() {
@@ -82,7 +113,7 @@ public final class Table {
    *     INVALID_INPUT if the table was copied or moved to this location
    */
   public Optional<TableHead> findHead() {
-    return new HeadReader(this, /* requiresRecords= */ true).readHead().map(this::checkLocation);
+    return pointer.readHead(/* isWriter= */ true).map(this::checkLocation);
   }
 
   /**
@@ -95,9 +126,7 @@ public final class Table {
 
   /** Reads the head as {@link #loadHead} does, but also that of a copied or moved table. */
   public TableHead loadHeadOfAnyLocation() {
-    return new HeadReader(this, /* requiresRecords= */ false)
-        .readHead()
-        .orElseThrow(this::describeAbsence);
+    return pointer.readHead(/* isWriter= */ false).orElseThrow(this::describeAbsence);
   }
 
   private TableHead checkLocation(TableHead head) {
@@ -109,7 +138,7 @@ public final class Table {
    * Refuses a table whose metadata has another location, and so references another table's files.
    */
   public void checkLocation(String recordedLocation) {
-    if (!layout.isRoot(Location.parse(recordedLocation))) {
+    if (!isInCatalog() && !layout.isRoot(Location.parse(recordedLocation))) {
       throw StagewriteException.ofInvalidInput(
           "Table %s was copied or moved from %s, and its metadata still references the files there. Move it back, or create an independent table from it: stagewrite copy --table %s --to LOCATION",
           getLocation(), recordedLocation, getLocation());
@@ -118,12 +147,22 @@ public final class Table {
 
   /** Returns the error for a table without a version. */
   public StagewriteException describeAbsence() {
+    if (pointer instanceof CatalogPointer catalog) {
+      return catalog.describeAbsence();
+    }
     return StagewriteException.ofInvalidInput(
         "No table at %s: %s does not exist", getLocation(), layout.getPointer());
   }
 
   /** Returns the error for stored objects that contradict each other (rule 26). */
   public StagewriteException describeContradiction(String description) {
+    if (isInCatalog()) {
+      return StagewriteException.of(
+          ErrorCode.FAILURE,
+          "The catalog returned an outdated or restored version of table %s: %s",
+          location,
+          description);
+    }
     return StagewriteException.of(
         ErrorCode.CORRUPT_DATA,
         "Table %s is damaged: %s. To recover, run: stagewrite repair --table %s",
@@ -185,7 +224,9 @@ public final class Table {
         return function.apply(head);
       } catch (StagewriteException e) {
         Optional<TableHead> newHead = e.getCode() == ErrorCode.OBJECT_CHANGED ? findHead() : head;
-        if (newHead.map(TableHead::pointerValue).equals(head.map(TableHead::pointerValue))) {
+        if (newHead
+            .map(found -> found.metadata().metadataFileLocation())
+            .equals(head.map(found -> found.metadata().metadataFileLocation()))) {
           throw e;
         }
         head = newHead;
@@ -226,12 +267,7 @@ public final class Table {
    * this same update.
    */
   public boolean applyUpdate(PointerUpdate update) {
-    return getStore()
-        .putObject(
-            layout.getPointer(),
-            Payload.of(update.pointerValue().getBytes(UTF_8)).withReserveAccess(),
-            WriteCondition.ifUnchanged(update.baseEtag()))
-        .isPresent();
+    return pointer.applyUpdate(update);
   }
 
   /**

@@ -35,9 +35,32 @@ public record TableHead(
   /** The snapshot summary property that names the job's mode. */
   public static final String MODE_PROPERTY = "stagewrite.mode";
 
+  /**
+   * With a job id, the table property that holds the result of that job's commit to a catalog (rule
+   * 20).
+   */
+  public static final String JOB_PROPERTY_PREFIX = "stagewrite.job.";
+
   static final String SPEC_ID_PROPERTY = "stagewrite.spec-id";
   static final String ROLLED_BACK_PROPERTY = "stagewrite.rolled-back-versions";
   private static final Pattern POINTER_PATTERN = Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}");
+
+  /**
+   * Returns the head of a catalog table, which has no pointer value and needs no pointer record.
+   */
+  static TableHead ofCatalog(TableMetadata metadata) {
+    return new TableHead("", "", metadata, true, true);
+  }
+
+  public boolean isInCatalog() {
+    return pointerValue.isEmpty();
+  }
+
+  /** Returns whether a snapshot or a table property proves that a job was published. */
+  public boolean hasPublished(String jobId) {
+    return metadata.properties().containsKey(JOB_PROPERTY_PREFIX + jobId)
+        || findSnapshotOfJob(jobId).isPresent();
+  }
 
   /** Returns the number of a pointer value, or empty if the text is not a pointer value. */
   public static OptionalLong parseNumber(String pointerValue) {
@@ -52,9 +75,9 @@ public record TableHead(
     return parseNumber(pointerValue).orElseThrow();
   }
 
-  /** Returns the version that readers see. */
+  /** Returns the version that readers see, or 0 if there is none. */
   public long getCurrentVersion() {
-    return metadata.currentSnapshot().sequenceNumber();
+    return metadata.currentSnapshot() == null ? 0 : metadata.currentSnapshot().sequenceNumber();
   }
 
   /**
@@ -63,7 +86,9 @@ public record TableHead(
    */
   public Optional<Snapshot> findSnapshotOfJob(String jobId) {
     return metadata.snapshots().stream()
-        .filter(snapshot -> jobId.equals(snapshot.summary().get(JOB_ID_PROPERTY)))
+        .filter(
+            snapshot ->
+                snapshot.summary() != null && jobId.equals(snapshot.summary().get(JOB_ID_PROPERTY)))
         .findAny();
   }
 
@@ -101,6 +126,13 @@ public record TableHead(
 
   /** Returns whether a rollback undid {@code version}, which need not be retained. */
   public boolean isRolledBack(long version) {
+    if (isInCatalog()) {
+      Snapshot ancestor = metadata.currentSnapshot();
+      while (ancestor != null && ancestor.sequenceNumber() > version) {
+        ancestor = ancestor.parentId() == null ? null : metadata.snapshot(ancestor.parentId());
+      }
+      return ancestor != null && ancestor.sequenceNumber() < version;
+    }
     return getRolledBackVersions().get(Math.toIntExact(version));
   }
 
@@ -109,6 +141,9 @@ public record TableHead(
    * ones.
    */
   BitSet getRolledBackVersions() {
+    if (isInCatalog()) {
+      return new BitSet();
+    }
     BitSet versions =
         Intervals.parseIndexes(
             metadata.currentSnapshot().summary().getOrDefault(ROLLED_BACK_PROPERTY, ""));
@@ -118,12 +153,11 @@ public record TableHead(
     return versions;
   }
 
-  /** Returns the spec of a retained snapshot's files, bound to that snapshot's schema. */
-  public PartitionSpec getSpec(Snapshot snapshot) {
-    return metadata
-        .spec(Integer.parseInt(snapshot.summary().get(SPEC_ID_PROPERTY)))
-        .toUnbound()
-        .bind(metadata.schemasById().get(snapshot.schemaId()));
+  /** Returns a spec of a retained snapshot's files, bound to that snapshot's schema. */
+  public PartitionSpec getSpec(Snapshot snapshot, int specId) {
+    return isInCatalog()
+        ? metadata.spec(specId)
+        : metadata.spec(specId).toUnbound().bind(metadata.schemasById().get(snapshot.schemaId()));
   }
 
   /** Returns the names of the current metadata file and of those in its log. */

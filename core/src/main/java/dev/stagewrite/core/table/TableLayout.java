@@ -7,12 +7,23 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** The keys of a table. docs/formats.md describes them. */
-public record TableLayout(Location root) {
+/**
+ * The keys of a table. docs/formats.md describes them.
+ *
+ * @param root the parent of the states, plans, records and exchange data
+ * @param filePrefixOfDirectory returns the prefix for {@code data} or {@code metadata}
+ */
+public record TableLayout(Location root, Function<String, Location> filePrefixOfDirectory) {
   private static final String METADATA_SUFFIX = ".metadata.json";
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+  /** Creates the layout of a table that has everything below its location. */
+  public TableLayout(Location root) {
+    this(root, root::resolve);
+  }
 
   /** Returns whether {@code text} is a valid job id. */
   public static boolean isJobId(String text) {
@@ -45,11 +56,11 @@ public record TableLayout(Location root) {
   }
 
   public Location getMetadataPrefix() {
-    return root.resolve("metadata");
+    return filePrefixOfDirectory.apply("metadata");
   }
 
   public Location getDataPrefix() {
-    return root.resolve("data");
+    return filePrefixOfDirectory.apply("data");
   }
 
   public Location getJobsPrefix() {
@@ -147,5 +158,10 @@ public record TableLayout(Location root) {
   /** Returns the key of an exchange index in a job of format version 1. */
   public Location getExchangeIndex(String jobId, int index) {
     return getJobPrefix(jobId).resolve("exchange/" + index);
+  }
+
+  /** Returns the key of a job's profile. */
+  public Location getProfile(String jobId) {
+    return getJobPrefix(jobId).resolve("profile");
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.CommitResult;
@@ -20,6 +21,7 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -74,13 +76,29 @@ public final class TestTable {
   public static final int RANGE_SIZE = 2;
 
   public final InMemoryObjectStore store = new InMemoryObjectStore();
-  public final Table table =
-      createHandle(
-          (operation, location, request) -> this.fault.sendRequest(operation, location, request),
-          1);
+  public final Table table;
+  private final Location tableLocation;
+  private final Catalogs catalogs;
   public Fault fault = NO_FAULT;
   private final AtomicLong nowMillis = new AtomicLong(1_800_000_000_000L);
   private final AtomicLong handleCount = new AtomicLong(1);
+
+  public TestTable() {
+    this(LOCATION, Catalogs.NONE);
+  }
+
+  /** Uses a table of one of {@code catalogs}, whose files are below {@link #LOCATION}. */
+  public TestTable(Location tableLocation, Catalogs catalogs) {
+    this.tableLocation = tableLocation;
+    this.catalogs = catalogs;
+    if (tableLocation.isCatalogTable()) {
+      // A catalog refuses a snapshot that is more than a minute ahead of its own clock.
+      nowMillis.set(System.currentTimeMillis());
+    }
+    this.table =
+        createHandle(
+            (operation, location, request) -> fault.sendRequest(operation, location, request), 1);
+  }
 
   /** Returns the table as another process sees it, with its own fault. */
   public Table openHandle(Fault handleFault) {
@@ -100,12 +118,13 @@ public final class TestTable {
     InstantSource time = () -> Instant.ofEpochMilli(nowMillis.get());
     return Table.at(
         new Environment(
-            faultyStore,
-            time.withZone(ZoneOffset.UTC),
-            this::advanceClock,
-            new Random(seed),
-            Parallelism.SEQUENTIAL),
-        LOCATION);
+                faultyStore,
+                time.withZone(ZoneOffset.UTC),
+                this::advanceClock,
+                new Random(seed),
+                Parallelism.SEQUENTIAL)
+            .withCatalogs(catalogs),
+        tableLocation);
   }
 
   public void advanceClock(Duration duration) {
@@ -179,7 +198,7 @@ public final class TestTable {
 
   /** Returns the current rows; none if the table does not exist. */
   public List<String> readRows() {
-    return store.getObjects().containsKey(table.getLayout().getPointer())
+    return table.isInCatalog() || store.getObjects().containsKey(table.getLayout().getPointer())
         ? readRows(loadIcebergTable().newScan())
         : List.of();
   }

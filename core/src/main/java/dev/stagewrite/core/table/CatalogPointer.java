@@ -1,0 +1,271 @@
+package dev.stagewrite.core.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.catalog.CatalogClient;
+import dev.stagewrite.core.storage.Location;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's entry in an Iceberg REST catalog as the version pointer (rules 19 to 22). It stays with
+ * the table that it first loaded, and refuses a later one of the same name.
+ */
+public final class CatalogPointer implements VersionPointer {
+  private static final String STATE_LOCATION_PROPERTY = "state-location";
+  private static final String AGE_LIMIT_PROPERTY = "job-age-limit";
+  private static final int FENCE_LIMIT = 3;
+  private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(200);
+
+  private record Identity(String uuid, Location location) {}
+
+  private final Environment environment;
+  private final Location name;
+  private final CatalogClient client;
+  private final AtomicReference<@Nullable Identity> identity = new AtomicReference<>();
+
+  /** The consecutive commits that the catalog did not apply, although no rival had committed. */
+  private final AtomicInteger fencedCommitCount = new AtomicInteger();
+
+  private final AtomicInteger failedFenceCount = new AtomicInteger();
+  private volatile String lastRefusal = "";
+
+  CatalogPointer(Environment environment, Location name) {
+    this.environment = environment;
+    this.name = name;
+    this.client = environment.catalogs().getClient(name);
+  }
+
+  /** Returns the table's keys. The first use of a data or manifest key loads the table. */
+  TableLayout createLayout() {
+    Location stateLocation =
+        client
+            .findProperty(STATE_LOCATION_PROPERTY)
+            .map(Location::parse)
+            .orElseThrow(
+                () ->
+                    StagewriteException.ofInvalidInput(
+                        "Table %s needs the property %s.%s: a location for job states, outside every table, that all writers share",
+                        name, client.getName(), STATE_LOCATION_PROPERTY));
+    List<String> path = name.getCatalogPath();
+    if (path.contains(".") || path.contains("..")) {
+      throw StagewriteException.ofInvalidInput("Table %s has the name . or .. in its path", name);
+    }
+    // A renamed table and its successor can share a location, and then must not share a prefix.
+    return new TableLayout(
+        stateLocation.resolve(String.join("/", path.subList(1, path.size()))),
+        directory ->
+            loadIdentity().location().resolve(directory + "/stagewrite-" + loadIdentity().uuid()));
+  }
+
+  /**
+   * Creates the table if {@code head} is empty, refuses one that jobs cannot write safely, and
+   * returns its UUID.
+   */
+  public String prepareTable(Optional<TableHead> head, PartitionSpec spec, int formatVersion) {
+    if (head.isEmpty()) {
+      client.createTable(name, spec, Map.of("format-version", String.valueOf(formatVersion)));
+    }
+    TableMetadata metadata = head.orElseGet(this::loadHead).metadata();
+    Optional<String> reason = findRefusalReason(metadata);
+    if (reason.isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s cannot be written: %s", name, reason.get());
+    }
+    return metadata.uuid();
+  }
+
+  @Override
+  public Optional<TableHead> readHead(boolean isWriter) {
+    Optional<TableMetadata> metadata =
+        client.findTable(name).map(response -> response.tableMetadata());
+    metadata.ifPresent(
+        found ->
+            identity.compareAndSet(
+                null, new Identity(found.uuid(), Location.parse(found.location()))));
+    Identity known = identity.get();
+    if (known != null && metadata.filter(found -> found.uuid().equals(known.uuid())).isEmpty()) {
+      throw describeReplacement(known.uuid());
+    }
+    return metadata.map(TableHead::ofCatalog);
+  }
+
+  @Override
+  public PreparedUpdate prepareCommit(
+      @Nullable TableHead base, MetadataEditor editor, long openedAtMillis) {
+    long deadlineMillis = openedAtMillis + parseAgeLimit().toMillis();
+    if (environment.clock().millis() >= deadlineMillis) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "The commit to %s is refused: its job is older than %s.%s=%s, so an orphan cleaner may be deleting its files. Repeat the command that opened it with --restart",
+          name,
+          client.getName(),
+          AGE_LIMIT_PROPERTY,
+          parseAgeLimit());
+    }
+    if (fencedCommitCount.get() >= FENCE_LIMIT) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Nothing was published in %d tries. %s",
+          fencedCommitCount.getAndSet(0),
+          lastRefusal);
+    }
+    TableMetadata next = Table.parseMetadata(name, editor.encodeMetadata(name));
+    String request =
+        UpdateTableRequestParser.toJson(
+            CatalogRequests.buildCommit(requireNonNull(base).metadata(), next));
+    return new PreparedUpdate(
+        new PointerUpdate(
+            null,
+            "",
+            new PointerUpdate.CatalogCommit(
+                next.uuid(), next.lastSequenceNumber(), deadlineMillis, request)),
+        Map.of());
+  }
+
+  @Override
+  public boolean applyUpdate(PointerUpdate update) {
+    PointerUpdate.CatalogCommit commit = requireNonNull(update.catalogCommit());
+    if (environment.clock().millis() >= commit.deadlineMillis()) {
+      return false;
+    }
+    Optional<StagewriteException> failure =
+        sendRequest(UpdateTableRequestParser.fromJson(commit.requestJson()));
+    failure.ifPresentOrElse(
+        found -> lastRefusal = StagewriteException.describeFailure(found),
+        () -> fencedCommitCount.set(0));
+    return failure.isEmpty();
+  }
+
+  @Override
+  public boolean canApply(PointerUpdate update, @Nullable TableHead head) {
+    PointerUpdate.CatalogCommit commit = requireNonNull(update.catalogCommit());
+    if (head == null || !head.metadata().uuid().equals(commit.tableUuid())) {
+      throw describeReplacement(commit.tableUuid());
+    }
+    if (head.metadata().lastSequenceNumber() < commit.sequenceNumber()) {
+      return true;
+    }
+    failedFenceCount.set(0);
+    return false;
+  }
+
+  @Override
+  public void resolveUpdate(PointerUpdate update) {
+    if (applyUpdate(update)) {
+      return;
+    }
+    TableHead head = loadHead();
+    if (!canApply(update, head)) {
+      return;
+    }
+    long sequenceNumber = requireNonNull(update.catalogCommit()).sequenceNumber();
+    Optional<StagewriteException> failure =
+        sendRequest(CatalogRequests.buildFence(head.metadata(), sequenceNumber, environment));
+    if (failure.isEmpty()) {
+      fencedCommitCount.incrementAndGet();
+    } else if (failedFenceCount.incrementAndGet() % FENCE_LIMIT == 0) {
+      throw new StagewriteException(
+          ErrorCode.STORE_UNAVAILABLE,
+          StagewriteException.describeFailure(failure.get()),
+          failure.get());
+    } else {
+      environment.sleeper().sleep(FENCE_RETRY_DELAY);
+    }
+  }
+
+  /** Returns the error for a name that no longer resolves to the table with {@code uuid}. */
+  private StagewriteException describeReplacement(String uuid) {
+    return StagewriteException.of(
+        ErrorCode.OBJECT_CHANGED, "Table %s with tableUuid=%s was dropped or renamed", name, uuid);
+  }
+
+  private Optional<String> findRefusalReason(TableMetadata metadata) {
+    if (parseAgeLimit().toMillis() <= 0) {
+      return Optional.of(AGE_LIMIT_PROPERTY + " is not positive");
+    }
+    if (metadata.formatVersion() < 2
+        || metadata.formatVersion() > 3
+        || (metadata.currentSnapshot() != null
+            && metadata.currentSnapshot().sequenceNumber() == 0)) {
+      return Optional.of("it and its current snapshot must have Iceberg format version 2 or 3");
+    }
+    if (metadata.properties().containsKey("encryption.key-id")) {
+      return Optional.of("it is encrypted");
+    }
+    if (Location.parse(metadata.location())
+        .relativize(createLayout().getStatesPrefix())
+        .isPresent()) {
+      return Optional.of(
+          STATE_LOCATION_PROPERTY
+              + " puts its job states inside "
+              + metadata.location()
+              + ", where an orphan cleaner would delete them");
+    }
+    if (metadata.properties().containsKey("nessie.commit.id")
+        || metadata.snapshotLog().stream()
+            .anyMatch(entry -> metadata.snapshot(entry.snapshotId()) == null)) {
+      return Optional.of("its catalog does not return all snapshots");
+    }
+    Optional<StagewriteException> failure =
+        sendRequest(
+            CatalogRequests.buildFence(metadata, metadata.lastSequenceNumber(), environment));
+    if (failure.isEmpty()) {
+      return Optional.of(
+          "its catalog accepts a sequence number twice, so a resent commit could be applied twice");
+    }
+    if (failure.get().getCode() == ErrorCode.INVALID_INPUT
+        || failure.get().getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      throw failure.get();
+    }
+    return Optional.empty();
+  }
+
+  private Optional<StagewriteException> sendRequest(UpdateTableRequest request) {
+    try {
+      client.updateTable(name, request);
+      return Optional.empty();
+    } catch (StagewriteException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private Duration parseAgeLimit() {
+    String text = client.findProperty(AGE_LIMIT_PROPERTY).orElse("PT24H");
+    try {
+      return Duration.parse(text);
+    } catch (DateTimeParseException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Property %s.%s=%s is invalid: expected an ISO 8601 duration such as PT24H",
+          client.getName(), AGE_LIMIT_PROPERTY, text);
+    }
+  }
+
+  private TableHead loadHead() {
+    return readHead(true).orElseThrow(this::describeAbsence);
+  }
+
+  StagewriteException describeAbsence() {
+    return StagewriteException.ofInvalidInput(
+        "No table at %s: catalog '%s' does not have it", name, client.getName());
+  }
+
+  private Identity loadIdentity() {
+    if (identity.get() == null) {
+      loadHead();
+    }
+    return requireNonNull(identity.get());
+  }
+}

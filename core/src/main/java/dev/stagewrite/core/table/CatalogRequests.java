@@ -1,0 +1,120 @@
+package dev.stagewrite.core.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdateParser;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotRefParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+
+/** Builds the requests of rules 20 and 21. */
+final class CatalogRequests {
+  /** In an update, the id of the schema, spec or sort order that the same request added. */
+  private static final int LAST_ADDED_ID = -1;
+
+  private CatalogRequests() {}
+
+  /** Returns the request that changes {@code base} to {@code next}, which has one more snapshot. */
+  static UpdateTableRequest buildCommit(TableMetadata base, TableMetadata next) {
+    List<MetadataUpdate> updates = listDefinitionUpdates(base, next);
+    SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
+    // The branch keeps its retention settings.
+    ObjectNode branch =
+        main == null
+            ? Json.MAPPER.createObjectNode()
+            : Json.decodeValue(SnapshotRefParser.toJson(main).getBytes(UTF_8), ObjectNode.class);
+    updates.add(new MetadataUpdate.AddSnapshot(next.currentSnapshot()));
+    updates.add(
+        MetadataUpdateParser.fromJson(
+            branch
+                .put("action", "set-snapshot-ref")
+                .put("ref-name", SnapshotRef.MAIN_BRANCH)
+                .put("type", "branch")
+                .put("snapshot-id", next.currentSnapshot().snapshotId())));
+    Map<String, String> changedProperties = new TreeMap<>(next.properties());
+    changedProperties.entrySet().removeAll(base.properties().entrySet());
+    updates.add(new MetadataUpdate.SetProperties(changedProperties));
+    Set<String> removedKeys = new TreeSet<>(base.properties().keySet());
+    removedKeys.removeAll(next.properties().keySet());
+    if (!removedKeys.isEmpty()) {
+      updates.add(new MetadataUpdate.RemoveProperties(removedKeys));
+    }
+    return new UpdateTableRequest(
+        List.of(
+            new UpdateRequirement.AssertTableUUID(base.uuid()),
+            new UpdateRequirement.AssertRefSnapshotID(
+                SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()),
+            new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()),
+            new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()),
+            new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()),
+            new UpdateRequirement.AssertLastAssignedPartitionId(base.lastAssignedPartitionId()),
+            new UpdateRequirement.AssertDefaultSortOrderID(base.defaultSortOrderId())),
+        updates);
+  }
+
+  /** Returns a request that uses up {@code sequenceNumber}, and changes nothing else. */
+  static UpdateTableRequest buildFence(
+      TableMetadata metadata, long sequenceNumber, Environment environment) {
+    long snapshotId = environment.random().nextLong(2, Long.MAX_VALUE);
+    ObjectNode snapshot =
+        Json.MAPPER
+            .createObjectNode()
+            .put("snapshot-id", snapshotId)
+            .put("parent-snapshot-id", snapshotId - 1)
+            .put("sequence-number", sequenceNumber)
+            .put(
+                "timestamp-ms",
+                Math.max(environment.clock().millis(), metadata.lastUpdatedMillis()))
+            .put("manifest-list", metadata.location() + "/metadata/fence-" + snapshotId + ".avro");
+    snapshot.putObject("summary").put("operation", "append");
+    if (metadata.formatVersion() >= 3) {
+      snapshot.put("first-row-id", metadata.nextRowId()).put("added-rows", 0);
+    }
+    return new UpdateTableRequest(
+        List.of(new UpdateRequirement.AssertTableUUID(metadata.uuid())),
+        List.of(
+            new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(snapshot.toString())),
+            new MetadataUpdate.RemoveSnapshots(snapshotId)));
+  }
+
+  private static List<MetadataUpdate> listDefinitionUpdates(
+      TableMetadata base, TableMetadata next) {
+    List<MetadataUpdate> updates = new ArrayList<>();
+    if (next.formatVersion() != base.formatVersion()) {
+      updates.add(new MetadataUpdate.UpgradeFormatVersion(next.formatVersion()));
+    }
+    if (!base.schemasById().containsKey(next.currentSchemaId())) {
+      updates.add(new MetadataUpdate.AddSchema(next.schema()));
+      updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_ID));
+    } else if (next.currentSchemaId() != base.currentSchemaId()) {
+      updates.add(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId()));
+    }
+    if (!base.specsById().containsKey(next.defaultSpecId())) {
+      updates.add(new MetadataUpdate.AddPartitionSpec(next.spec()));
+    }
+    if (next.defaultSpecId() != base.defaultSpecId()) {
+      // The staged manifests contain this id, so the commit must fail if the catalog reuses
+      // another.
+      updates.add(new MetadataUpdate.SetDefaultPartitionSpec(next.defaultSpecId()));
+    }
+    if (!base.sortOrdersById().containsKey(next.defaultSortOrderId())) {
+      updates.add(new MetadataUpdate.AddSortOrder(next.sortOrder()));
+      updates.add(new MetadataUpdate.SetDefaultSortOrder(LAST_ADDED_ID));
+    } else if (next.defaultSortOrderId() != base.defaultSortOrderId()) {
+      updates.add(new MetadataUpdate.SetDefaultSortOrder(next.defaultSortOrderId()));
+    }
+    return updates;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.stagewrite.core.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+
+/** Changes a catalog table with Iceberg's own API, as Spark or Trino would. */
+record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier identifier) {
+  /**
+   * Runs {@code change}, and copies files between the fixture's store and the catalog's FileIO
+   * around it.
+   */
+  void changeTable(Consumer<org.apache.iceberg.Table> change) {
+    org.apache.iceberg.Table table = catalog.backend.loadTable(identifier);
+    InMemoryFileIO fileIo = (InMemoryFileIO) table.io();
+    fixture
+        .store
+        .getObjects()
+        .forEach((location, object) -> fileIo.addFile(location.uri(), object.content()));
+    change.accept(table);
+    for (Snapshot snapshot : catalog.backend.loadTable(identifier).snapshots()) {
+      copyToStore(fileIo, snapshot.manifestListLocation());
+      snapshot.allManifests(fileIo).forEach(manifest -> copyToStore(fileIo, manifest.path()));
+    }
+  }
+
+  void appendRow(String row) {
+    changeTable(
+        table -> {
+          Location location =
+              Location.parse(table.location()).resolve("data/" + UUID.randomUUID() + ".parquet");
+          fixture.table.writeFile(location, row.getBytes(UTF_8));
+          table
+              .newFastAppend()
+              .appendFile(
+                  DataFiles.builder(table.spec())
+                      .withPath(location.uri())
+                      .withFileSizeInBytes(row.length())
+                      .withRecordCount(1)
+                      .build())
+              .commit();
+        });
+  }
+
+  void addDeleteFile(Location dataFile) {
+    changeTable(
+        table ->
+            table
+                .newRowDelta()
+                .addDeletes(
+                    FileMetadata.deleteFileBuilder(table.spec())
+                        .ofPositionDeletes()
+                        .withPath(table.location() + "/data/" + UUID.randomUUID() + ".parquet")
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .withReferencedDataFile(dataFile.uri())
+                        .build())
+                .commit());
+  }
+
+  void rollBack(long version) {
+    long snapshotId = fixture.table.loadHead().getSnapshot(version).snapshotId();
+    changeTable(table -> table.manageSnapshots().setCurrentSnapshot(snapshotId).commit());
+  }
+
+  void expireVersion(long version) {
+    long snapshotId = fixture.table.loadHead().getSnapshot(version).snapshotId();
+    changeTable(
+        table ->
+            table
+                .expireSnapshots()
+                .expireSnapshotId(snapshotId)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit());
+  }
+
+  /** Removes the current version, as REPLACE TABLE without rows does. */
+  void replaceTable() {
+    changeTable(
+        table ->
+            catalog
+                .backend
+                .buildTable(identifier, TestTable.SCHEMA)
+                .replaceTransaction()
+                .commitTransaction());
+  }
+
+  private void copyToStore(InMemoryFileIO fileIo, String path) {
+    try (InputStream input = fileIo.newInputFile(path).newStream()) {
+      fixture.table.writeFile(Location.parse(path), input.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
