@@ -107,3 +107,22 @@ a pair ran at the same time, on 16 cores each of an otherwise idle machine, and 
 | 201.8 | 210.1 | 4.1% | 0.95 |
 | 182.7 | 185.5 | 1.6% | 1.01 |
 | 182.9 | 186.5 | 1.9% | 1.19 |
+
+## Partial partitions, the cleanup backlog, and jobs that stop coordinators
+
+A run on 14 machines showed three stalls that the lease alone does not cover.
+
+| Stall | Options | Choice |
+|---|---|---|
+| A holder that lost the store kept its clients for 90 s, although the standby took over in 3.4 s. | End the term after the timeout; or keep it and refuse clients. | Refuse clients. Ending the term would make every store outage cost a full recovery. With the holder's only store node killed, the next `run` took 3 s, including its JVM. |
+| A client reached only the standby. | A redirect does not help a client that cannot reach the target. A takeover alone lets any misconfigured client move the lease. | Forward; take over only after forwarding has failed for 3 s, at most once a minute. |
+| 2,688 ended jobs were in the lease, and the successor counted them as running. | More cleaner threads only move the limit: four threads that each slept through 5 s of listing staleness cleaned 0.8 jobs a second. | The staleness passes on a timer. The lease lists at most 256 ended jobs, apart from the running ones. At 3 jobs a second the simulated backlog is below 35. |
+
+A successor read up to 1,024 fragment records at once. With 50 columns in 365 partitions, 150 of them exhausted
+its heap. Estimating sizes from earlier records fails when later batches are wider, so each record's size is now read by
+HEAD, and at most 16 MiB are in memory. That costs one more request for each record outside a finished range.
+The same job now recovers in a heap of 512 MB.
+
+The lease counts each job's unfinished recoveries, and the fourth coordinator suspends the job. Jobs that were
+loading when a coordinator stopped load one at a time, so that only the cause reaches the limit. A stop while batches
+run is not counted: repeated machine failures would then suspend healthy jobs.

@@ -39,9 +39,8 @@ public final class FollowCommand implements Callable<Integer> {
                 () ->
                     StagewriteException.ofInvalidInput(
                         "'job follow' needs STAGEWRITE_COORDINATORS; without a cluster, use 'job status'"));
-    output.printResult(
-        JobReport.awaitReport(
-            bar -> client.followJob(new JobKey(table.getLocation(), jobId), bar)));
+    JobKey key = new JobKey(table.getLocation(), jobId);
+    output.printResult(JobReport.awaitClusterReport(key, bar -> client.followJob(key, bar)));
     return 0;
   }
 }

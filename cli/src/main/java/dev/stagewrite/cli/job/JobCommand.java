@@ -29,7 +29,8 @@ import picocli.CommandLine.Mixin;
       RunBatchCommand.class,
       StageCommand.class,
       CommitCommand.class,
-      FollowCommand.class
+      FollowCommand.class,
+      ProfileCommand.class
     })
 public final class JobCommand {
   private record Status(@JsonUnwrapped JobSummary summary, @JsonUnwrapped StageListing listing) {}

@@ -1,10 +1,12 @@
 package dev.stagewrite.cli.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.job.CommitResult;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,29 @@ record JobReport(
     long sizeBytes,
     int replayCount,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+  /**
+   * As {@link #awaitReport}, for a job that continues on a cluster if this process is interrupted.
+   */
+  static JobReport awaitClusterReport(JobKey key, Function<ProgressBar, JobProgress> wait) {
+    AtomicBoolean isWaiting = new AtomicBoolean(true);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (isWaiting.get()) {
+                    String options = " --table " + key.table() + " --job-id " + key.jobId();
+                    System.err.printf(
+                        "%nThe job continues on the cluster.%nTo follow it: stagewrite job follow%s%nTo abort it:  stagewrite job abort%s%n",
+                        options, options);
+                  }
+                }));
+    try {
+      return awaitReport(wait);
+    } finally {
+      isWaiting.set(false);
+    }
+  }
+
   /**
    * Shows a progress bar while {@code wait} runs, and returns the report of the progress that it
    * returns.

@@ -1,6 +1,7 @@
 package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.StageProgress;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -101,6 +102,15 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
     if (progress.batchCount() == 0) {
       return line.add("job " + progress.key().jobId()).toString();
     }
+    if (progress.stages().size() > 1) {
+      line.add(
+          progress.stages().stream()
+                  .filter(stage -> stage.status() == StageProgress.Status.FINISHED)
+                  .count()
+              + "/"
+              + progress.stages().size()
+              + " stages");
+    }
     line.add(progress.stagedBatchCount() + "/" + progress.batchCount() + " batches")
         .add(progress.rowCount() + " rows");
     Sample first = samples.getFirst();
@@ -114,7 +124,9 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
               Locale.ROOT, "%.1f MB/s", (last.sizeBytes() - first.sizeBytes()) / 1e6 / seconds));
     }
     line.add(progress.replayCount() + " replays");
-    if (hasRate && progress.phase() == JobProgress.Phase.RUNNING) {
+    if (hasRate
+        && progress.phase() == JobProgress.Phase.RUNNING
+        && progress.stages().stream().allMatch(stage -> stage.batchCount() != null)) {
       long remainingSeconds =
           (long)
               Math.ceil(

@@ -123,6 +123,9 @@ public final class RunCommand implements Callable<Integer> {
     output.printResult(
         isDryRun
             ? service.explainQuery(submission.query())
-            : JobReport.awaitReport(bar -> service.runJob(submission, bar)));
+            : service instanceof CoordinatorClient
+                ? JobReport.awaitClusterReport(
+                    submission.toKey(), bar -> service.runJob(submission, bar))
+                : JobReport.awaitReport(bar -> service.runJob(submission, bar)));
   }
 }

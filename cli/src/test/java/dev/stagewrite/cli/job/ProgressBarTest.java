@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.storage.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -44,6 +46,36 @@ class ProgressBarTest {
       }
     }
     return output.toString(UTF_8);
+  }
+
+  @Test
+  void showsStagesAndNoEstimateWhileBatchesAreUndecided() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    AtomicLong clock = new AtomicLong();
+    try (ProgressBar bar =
+        new ProgressBar(
+            new PrintStream(output, true, UTF_8),
+            false,
+            () -> clock.addAndGet(TimeUnit.SECONDS.toNanos(5)))) {
+      for (int stagedCount = 1; stagedCount <= 2; stagedCount++) {
+        List<StageProgress> stages =
+            List.of(
+                new StageProgress(0, "rates", List.of(), StageProgress.Status.FINISHED, 1, 1),
+                new StageProgress(
+                    1, "events", List.of(0), StageProgress.Status.RUNNING, 9, stagedCount - 1),
+                new StageProgress(2, "sum", List.of(1), StageProgress.Status.WAITING, null, 0));
+        bar.accept(
+            JobProgress.ofStaged(
+                new JobKey(Location.parse("s3://warehouse/table"), "job"),
+                JobProgress.Phase.RUNNING,
+                stages,
+                new StagedTotals(stagedCount, 0, 0, 0),
+                Map.of()));
+      }
+    }
+
+    assertThat(output.toString(UTF_8))
+        .endsWith("running: 1/3 stages, 2/10 batches, 0 rows, 0.0 MB/s, 0 replays\n");
   }
 
   @Test

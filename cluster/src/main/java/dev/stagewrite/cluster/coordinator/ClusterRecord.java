@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.RecordFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,7 @@ record ClusterRecord(
 
   private static void upgradeVersion1(ObjectNode record) {
     record.required("jobs").forEach(entry -> JobEntry.upgradeVersion1((ObjectNode) entry));
-    record
-        .putObject("registry")
-        .<ObjectNode>set("jobs", record.remove("jobs"))
-        .putArray("uncleanedJobs");
+    ObjectNode registry = Json.MAPPER.valueToTree(JobRegistry.EMPTY);
+    record.set("registry", registry.set("jobs", record.remove("jobs")));
   }
 }

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -25,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -136,6 +138,21 @@ public final class Coordinator
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callManager(current -> current.explainQuery(request));
+  }
+
+  /** Returns the profile of a running or stopped job. */
+  public JobProfile getProfile(JobKey key) {
+    return callManager(current -> current.getProfile(key));
+  }
+
+  /** Aborts a job unless it has committed, and returns its outcome. */
+  public JobProgress abortJob(JobKey key) {
+    return callManager(current -> current.abortJob(key));
+  }
+
+  /** Returns when this cluster last committed to each of its most recently written tables. */
+  public Map<String, Long> getLastCommitMillisByTable() {
+    return lease.getRegistry().lastCommitMillisByTable();
   }
 
   @Override

@@ -25,6 +25,9 @@ interface JobBackend extends AutoCloseable {
 
     String describeStage(int stageIndex);
 
+    /** Names the files or exchange partitions of a batch. It may read the plan. */
+    String describeBatchInput(int batchIndex);
+
     /** Returns false if the exchange data of a stage has a single copy. */
     boolean isReplicated(int stageIndex);
 

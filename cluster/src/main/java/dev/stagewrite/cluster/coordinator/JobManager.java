@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -13,6 +14,7 @@ import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
@@ -29,7 +31,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
@@ -87,6 +91,7 @@ final class JobManager implements JobService {
             tasks.createExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
             tasks.createExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
             new JobCleaner(environment, tasks, counters, () -> isStopped),
+            new JobHistory(environment, tasks, counters),
             saveRegistry);
     tasks.scheduleRepeatedly(Scheduler.TICK_INTERVAL, () -> isStopped, scheduler::runTick);
     tasks.scheduleRepeatedly(
@@ -114,6 +119,7 @@ final class JobManager implements JobService {
       jobs.put(entry.key(), job);
       (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::recoverJob);
     }
+    context.history().restoreHistory(registry);
     registry.uncleanedJobs().forEach(context.cleaner()::scheduleCleanup);
   }
 
@@ -226,20 +232,55 @@ final class JobManager implements JobService {
   }
 
   JobRegistry getRegistry() {
-    return new JobRegistry(
-        listJobs().stream()
-            .filter(job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
-            .map(ManagedJob::getEntry)
-            .toList(),
-        context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT));
+    return context
+        .history()
+        .createRegistry(
+            listJobs().stream()
+                .filter(
+                    job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
+                .map(ManagedJob::getEntry)
+                .toList(),
+            context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT));
   }
 
   List<JobStatus> getJobStatuses() {
-    return listJobs().stream().map(ManagedJob::getStatus).toList();
+    List<ManagedJob> known = listJobs();
+    Set<JobKey> keys = known.stream().map(ManagedJob::getKey).collect(Collectors.toSet());
+    return Stream.concat(
+            context.history().listStatuses().stream()
+                .filter(status -> !keys.contains(status.progress().key())),
+            known.stream().map(ManagedJob::getStatus))
+        .toList();
   }
 
-  /** Runs the cleanups that are due, in the calling thread. */
+  JobProfile getProfile(JobKey key) {
+    return Optional.ofNullable(jobs.get(key))
+        .flatMap(ManagedJob::captureActiveProfile)
+        .map(Supplier::get)
+        .orElseGet(() -> context.history().readProfile(key));
+  }
+
+  /** Aborts a job unless it has committed, and returns its outcome. */
+  JobProgress abortJob(JobKey key) {
+    ManagedJob job = jobs.get(key);
+    if (job != null && job.getState() == LifecycleState.OPENING) {
+      // The job has no state yet. This code makes the client repeat its request.
+      throw StagewriteException.of(
+          ErrorCode.STORE_UNAVAILABLE, "Job '%s' is still being planned", key.jobId());
+    }
+    JobState state =
+        new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId())
+            .abortJob("a client requested it");
+    if (job != null) {
+      job.endJob(job.getProgress().withOutcome(state));
+    }
+    return detectRollback(
+        JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state));
+  }
+
+  /** Stores the profiles and runs the cleanups that are due, in the calling thread. */
   void cleanEndedJobs() {
+    context.history().finishWrites();
     context.cleaner().cleanBacklog();
   }
 

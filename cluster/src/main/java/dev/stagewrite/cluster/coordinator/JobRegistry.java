@@ -2,12 +2,19 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobKey;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The work that a coordinator passes to its successor.
  *
  * @param uncleanedJobs the latest ended jobs whose cleanup is due
+ * @param endedJobs the latest jobs that have a stored profile, oldest first
+ * @param lastCommitMillisByTable the tables that this cluster committed to most recently
  */
-record JobRegistry(List<JobEntry> jobs, List<JobKey> uncleanedJobs) {
-  static final JobRegistry EMPTY = new JobRegistry(List.of(), List.of());
+record JobRegistry(
+    List<JobEntry> jobs,
+    List<JobKey> uncleanedJobs,
+    List<JobKey> endedJobs,
+    Map<String, Long> lastCommitMillisByTable) {
+  static final JobRegistry EMPTY = new JobRegistry(List.of(), List.of(), List.of(), Map.of());
 }

@@ -97,6 +97,12 @@ final class LeaderLease {
     return record == null ? null : record.holderName();
   }
 
+  /** Returns the last registry that was read or written. */
+  JobRegistry getRegistry() {
+    ClusterRecord record = lastRecord;
+    return record == null ? JobRegistry.EMPTY : record.registry();
+  }
+
   /**
    * Returns whether the store has shown the lease within its timeout. Otherwise another coordinator
    * may have taken it over unnoticed.

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -283,12 +285,19 @@ final class ManagedJob implements StageTracker.Owner {
     endJob(getProgress().withPhase(JobProgress.Phase.FAILED, failure));
   }
 
-  private synchronized void endJob(JobProgress progress) {
+  synchronized void endJob(JobProgress progress) {
     if (!state.isActive()) {
       return;
     }
     Failure failure = progress.failure();
     finalStatus = new JobStatus(progress, ScheduleStatus.EMPTY, getElapsedMillis());
+    // A job that was found ended keeps the profile of the run that ended it.
+    if (tracker != null
+        || (state == LifecycleState.LOADING
+            && failure != null
+            && failure.code() != ErrorCode.JOB_ABORTED)) {
+      context.history().addJob(finalStatus, captureProfile(progress));
+    }
     if (progress.phase() != JobProgress.Phase.STAGED) {
       context
           .counters()
@@ -377,6 +386,27 @@ final class ManagedJob implements StageTracker.Owner {
         getProgress(),
         current == null ? ScheduleStatus.EMPTY : current.getScheduleStatus(),
         finalStatus == null ? getElapsedMillis() : finalStatus.elapsedMillis());
+  }
+
+  /** Returns a supplier of the current profile, unless the job has stopped. It may block. */
+  synchronized Optional<Supplier<JobProfile>> captureActiveProfile() {
+    return state.isActive() ? Optional.of(captureProfile(getProgress())) : Optional.empty();
+  }
+
+  private Supplier<JobProfile> captureProfile(JobProgress progress) {
+    StageTracker current = tracker;
+    long durationMillis = context.environment().clock().millis() - entry.submittedAtMillis();
+    return current != null
+        ? current.captureProfile(progress, durationMillis)
+        : () ->
+            JobProfile.of(
+                progress,
+                "",
+                entry.submittedAtMillis(),
+                durationMillis,
+                durationMillis,
+                List.of(),
+                List.of());
   }
 
   private long getElapsedMillis() {

@@ -33,6 +33,11 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   }
 
   @Override
+  public String describeBatchInput(int batchIndex) {
+    return resolver.describeBatchInput(batchIndex);
+  }
+
+  @Override
   public boolean isReplicated(int stageIndex) {
     return true;
   }

@@ -1,6 +1,8 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.BatchProfile;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.PlanKey;
@@ -8,8 +10,10 @@ import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.JobListener;
 import dev.stagewrite.cluster.scheduling.JobSchedule;
+import dev.stagewrite.cluster.scheduling.JobStatistics;
 import dev.stagewrite.cluster.scheduling.OpenedStage;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -26,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -33,12 +38,16 @@ import java.util.stream.IntStream;
  * dependencies are complete. It holds the job's large structures. Thread-safe.
  */
 final class StageTracker implements JobListener {
+  private static final int PROFILE_SQL_LIMIT = 100_000;
+  private static final int PROFILE_INPUT_LIMIT = 500;
+
   final Job job;
   final Committer committer;
 
   private final TermContext context;
   private final JobEntry entry;
   private final boolean isNew;
+  private final long planningMillis;
   private final Owner owner;
   private final JobBackend.StageGraph graph;
   private final JobSchedule schedule;
@@ -68,6 +77,7 @@ final class StageTracker implements JobListener {
     this.entry = entry;
     this.job = job;
     this.isNew = isNew;
+    this.planningMillis = context.environment().clock().millis() - entry.submittedAtMillis();
     this.owner = owner;
     this.lastReportNanos = context.tasks().getNanos();
     this.graph = context.backend().loadGraph(job);
@@ -276,6 +286,39 @@ final class StageTracker implements JobListener {
         status,
         batchCount.isPresent() ? batchCount.getAsInt() : null,
         batchCount.orElse(0) - missingCount);
+  }
+
+  /** Takes the measurements now. The returned supplier may read the plan. */
+  Supplier<JobProfile> captureProfile(JobProgress progress, long durationMillis) {
+    JobStatistics.Snapshot statistics =
+        context.scheduler().getStatistics(schedule, progress.stages());
+    return () ->
+        JobProfile.of(
+            progress,
+            truncateText(job.getPlan().options().getOrDefault("sql", ""), PROFILE_SQL_LIMIT),
+            entry.submittedAtMillis(),
+            durationMillis,
+            planningMillis,
+            statistics.stages().stream()
+                .map(stage -> stage.mapSlowestBatches(this::describeInput))
+                .toList(),
+            statistics.timeline());
+  }
+
+  private BatchProfile describeInput(BatchProfile batch) {
+    try {
+      return batch.withInput(
+          truncateText(graph.describeBatchInput(batch.batchIndex()), PROFILE_INPUT_LIMIT));
+    } catch (StagewriteException e) {
+      // The plan of an aborted job may have been deleted.
+      return batch;
+    }
+  }
+
+  private static String truncateText(String text, int lengthLimit) {
+    return text.length() <= lengthLimit
+        ? text
+        : text.substring(0, text.offsetByCodePoints(lengthLimit, -1)) + " ...";
   }
 
   ScheduleStatus getScheduleStatus() {

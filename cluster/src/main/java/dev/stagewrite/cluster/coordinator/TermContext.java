@@ -24,6 +24,7 @@ record TermContext(
     Executor encoders,
     Executor collectors,
     JobCleaner cleaner,
+    JobHistory history,
     BooleanSupplier saveRegistry) {
   void runAsync(Runnable task) {
     tasks.scheduleOnce(Duration.ZERO, task);

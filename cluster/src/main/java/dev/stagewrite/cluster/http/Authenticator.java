@@ -11,12 +11,16 @@ import io.vertx.ext.web.RoutingContext;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a request pass only with a credential that its path accepts. */
 final class Authenticator implements Handler<RoutingContext> {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
+  private static final Set<String> READ_ONLY_OPERATIONS =
+      Set.of("/api/v1/progress", "/api/v1/profile", "/api/v1/history");
+
   private final ServerSettings settings;
 
   Authenticator(ServerSettings settings) {
@@ -46,7 +50,10 @@ final class Authenticator implements Handler<RoutingContext> {
             ? header.substring(BEARER_PREFIX.length())
             : isPage ? decodePassword(header) : "";
     if (matchesToken(token, settings.token())
-        || ((isCatalog || isPage) && matchesToken(token, settings.readToken()))) {
+        || matchesToken(token, settings.secondaryToken())
+        || ((isCatalog || isPage || READ_ONLY_OPERATIONS.contains(path))
+            && (matchesToken(token, settings.readToken())
+                || matchesToken(token, settings.secondaryReadToken())))) {
       context.next();
     } else if (isCatalog) {
       CatalogRoutes.sendError(

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -82,6 +83,16 @@ public final class CoordinatorClient implements JobService {
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null);
+  }
+
+  /** Returns the profile of a running or stopped job. */
+  public JobProfile getProfile(JobKey key) {
+    return callActive("profile", key, JobProfile.class, Duration.ZERO, null);
+  }
+
+  /** Aborts a job unless it has committed, and returns its outcome. */
+  public JobProgress abortJob(JobKey key) {
+    return callActive("abort", key, JobProgress.class, Duration.ZERO, key);
   }
 
   /**

@@ -3,27 +3,15 @@ package dev.stagewrite.cluster.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.cluster.api.JobKey;
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
-import dev.stagewrite.cluster.coordinator.JobStatus;
 import dev.stagewrite.cluster.messages.WorkerMessage;
-import dev.stagewrite.cluster.scheduling.EventCounters;
-import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Json;
-import dev.stagewrite.query.QueryRequest;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -42,6 +30,8 @@ public final class CoordinatorServer implements AutoCloseable {
 
   /** Below the client's first timeout, so that it sees this standby answer. */
   private static final Duration FORWARDED_POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration FORWARDED_STORE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Coordinator coordinator;
   private final NodeServer server;
@@ -67,17 +57,34 @@ public final class CoordinatorServer implements AutoCloseable {
     this.forwarder =
         new RequestForwarder(
             coordinator, server.getVertx(), settings.certificate() != null, trustedCertificates);
-    addOperation("submit", FORWARDED_POLL_TIMEOUT, JobSubmission.class, coordinator::submitJob);
-    addOperation("progress", FORWARDED_POLL_TIMEOUT, JobKey.class, coordinator::awaitProgress);
+    addOperation(
+        "submit",
+        FORWARDED_POLL_TIMEOUT,
+        body -> coordinator.submitJob(RequestDecoder.decodeSubmission(body)));
+    addOperation(
+        "progress",
+        FORWARDED_POLL_TIMEOUT,
+        body -> coordinator.awaitProgress(RequestDecoder.decodeKey(body)));
     addOperation(
         "explain",
         CoordinatorClient.EXPLAIN_TIMEOUT,
-        QueryRequest.class,
-        coordinator::explainQuery);
+        body -> coordinator.explainQuery(RequestDecoder.decodeQuery(body)));
+    addOperation(
+        "abort",
+        FORWARDED_STORE_TIMEOUT,
+        body -> coordinator.abortJob(RequestDecoder.decodeKey(body)));
+    addOperation(
+        "profile",
+        FORWARDED_STORE_TIMEOUT,
+        body -> coordinator.getProfile(RequestDecoder.decodeKey(body)));
+    addOperation(
+        "history",
+        FORWARDED_STORE_TIMEOUT,
+        body -> Map.of("versions", catalog.readHistory(RequestDecoder.decodeTable(body)).join()));
     server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
     new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
     new StatusRoutes(coordinator, catalog).addRoutes(server.getRouter());
-    registerMetrics(server.getRegistry());
+    new CoordinatorMetrics(coordinator, server).registerMetrics();
     server.startListening();
   }
 
@@ -130,8 +137,8 @@ public final class CoordinatorServer implements AutoCloseable {
             });
   }
 
-  private <T> void addOperation(
-      String name, Duration forwardedTimeout, Class<T> requestType, Function<T, Object> operation) {
+  private void addOperation(
+      String name, Duration forwardedTimeout, Function<byte[], Object> operation) {
     server
         .getRouter()
         .post("/api/v1/" + name)
@@ -152,8 +159,7 @@ public final class CoordinatorServer implements AutoCloseable {
               clientThreads.execute(
                   () -> {
                     try {
-                      NodeServer.sendJson(
-                          context, 200, operation.apply(Json.decodeValue(body, requestType)));
+                      NodeServer.sendJson(context, 200, operation.apply(body));
                     } catch (RuntimeException e) {
                       NodeServer.sendFailure(context, e);
                     }
@@ -181,42 +187,5 @@ public final class CoordinatorServer implements AutoCloseable {
                   }
                 });
     context.addEndHandler(unused -> context.vertx().cancelTimer(timerId));
-  }
-
-  private void registerMetrics(MeterRegistry registry) {
-    for (EventCounters.Event event : EventCounters.Event.values()) {
-      FunctionCounter.builder(
-              "stagewrite.coordinator." + event.name().toLowerCase(Locale.ROOT),
-              coordinator.getCounters(),
-              counters -> (double) counters.getCount(event))
-          .description(event.getDescription())
-          .register(registry);
-    }
-    server.addGauge(
-        "coordinator.active", "1 while it holds the lease", () -> coordinator.isActive() ? 1 : 0);
-    server.addGauge(
-        "coordinator.workers",
-        "Registered workers",
-        () -> coordinator.getStatus().workers().size());
-    server.addGauge(
-        "coordinator.slots",
-        "Slots of the registered workers",
-        () -> coordinator.getStatus().workers().stream().mapToInt(WorkerStatus::slotCount).sum());
-    server.addGauge(
-        "coordinator.running_jobs", "Jobs that have not ended", () -> listRunningJobs().size());
-    server.addGauge(
-        "coordinator.missing_batches",
-        "Batches of running jobs that are not staged",
-        () ->
-            listRunningJobs().stream()
-                .mapToLong(progress -> progress.batchCount() - progress.stagedBatchCount())
-                .sum());
-  }
-
-  private List<JobProgress> listRunningJobs() {
-    return coordinator.getStatus().jobs().stream()
-        .map(JobStatus::progress)
-        .filter(progress -> !progress.hasEnded())
-        .toList();
   }
 }

@@ -22,6 +22,17 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
@@ -34,6 +45,7 @@ final class NodeServer implements AutoCloseable {
   private final Router router;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final List<Runnable> scrapeListeners = new ArrayList<>();
   private volatile int port;
 
   /** Whether a node can do its work, with a value that serializes to a JSON object. */
@@ -55,6 +67,13 @@ final class NodeServer implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new JvmThreadMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
+    if (settings.certificate() != null) {
+      long expirySeconds = readCertificateExpiry(settings.certificate()).getEpochSecond();
+      addGauge(
+          "tls.certificate.expiry.timestamp.seconds",
+          "When the first certificate of this node's chain expires",
+          () -> expirySeconds);
+    }
     router.route().handler(new Authenticator(settings));
     router
         .get("/_admin/health")
@@ -70,8 +89,22 @@ final class NodeServer implements AutoCloseable {
                 context
                     .response()
                     .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-                    .end(registry.scrape()),
+                    .end(scrapeMetrics()),
             false);
+  }
+
+  private static Instant readCertificateExpiry(Path chain) {
+    try (InputStream input = Files.newInputStream(chain)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+          .min(Comparator.naturalOrder())
+          .orElseThrow(() -> new CertificateException("it has no certificate"));
+    } catch (IOException | CertificateException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "Cannot read STAGEWRITE_TLS_CERTIFICATE=" + chain + ": " + e.getMessage(),
+          e);
+    }
   }
 
   static void sendJson(RoutingContext context, int statusCode, Object value) {
@@ -119,6 +152,16 @@ final class NodeServer implements AutoCloseable {
 
   void addGauge(String name, String description, Supplier<Number> value) {
     Gauge.builder("stagewrite." + name, value).description(description).register(registry);
+  }
+
+  /** Runs {@code listener} before each export of the metrics. */
+  synchronized void addScrapeListener(Runnable listener) {
+    scrapeListeners.add(listener);
+  }
+
+  private synchronized String scrapeMetrics() {
+    scrapeListeners.forEach(Runnable::run);
+    return registry.scrape();
   }
 
   int getPort() {

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.core.storage.Location;
@@ -11,6 +12,7 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 
 /** The status page: static files, and the JSON documents that its script renders. */
@@ -26,7 +28,27 @@ final class StatusRoutes {
   void addRoutes(Router router) {
     addFile(router, "/", "status.html", "text/html");
     addFile(router, "/status.css", "status.css", "text/css");
-    addFile(router, "/status.js", "status.js", "text/javascript");
+    addFile(router, "/job", "job.html", "text/html");
+    for (String name : List.of("common.js", "status.js", "job.js")) {
+      addFile(router, "/" + name, name, "text/javascript");
+    }
+    router
+        .get("/job.json")
+        .blockingHandler(
+            context -> {
+              try {
+                NodeServer.sendJson(
+                    context,
+                    200,
+                    coordinator.getProfile(
+                        new JobKey(
+                            Location.parse(context.request().getParam("table", "")),
+                            context.request().getParam("jobId", ""))));
+              } catch (RuntimeException e) {
+                NodeServer.sendFailure(context, e);
+              }
+            },
+            false);
     router
         .get("/status.json")
         .blockingHandler(

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment that a worker holds. */
@@ -30,6 +31,11 @@ final class Delivery {
 
   /** Null until the worker has reported it. */
   @Nullable Long inputSizeBytes;
+
+  /** Null until it has released its slot. */
+  WorkerMessage.@Nullable Computed computed;
+
+  long computedAtNanos;
 
   /** The bytes that it has written so far. */
   long outputSizeBytes;

@@ -2,8 +2,10 @@ package dev.stagewrite.cluster.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +39,14 @@ public final class EventCounters {
     }
   }
 
+  /** What is timed: a batch from taking a slot until its report, and a finished query stage. */
+  public enum Timing {
+    BATCH,
+    STAGE
+  }
+
+  private volatile BiConsumer<Timing, Duration> durationListener = (timing, duration) -> {};
+
   private final Map<Event, LongAdder> counts =
       Stream.of(Event.values()).collect(Collectors.toMap(event -> event, event -> new LongAdder()));
 
@@ -48,6 +58,15 @@ public final class EventCounters {
   /** Adds to a total. */
   public void addCount(Event event, long amount) {
     requireNonNull(counts.get(event)).add(amount);
+  }
+
+  public void setDurationListener(BiConsumer<Timing, Duration> listener) {
+    durationListener = listener;
+  }
+
+  /** Passes a sample to the listener. */
+  public void addDuration(Timing timing, Duration duration) {
+    durationListener.accept(timing, duration);
   }
 
   /** Returns a total. */

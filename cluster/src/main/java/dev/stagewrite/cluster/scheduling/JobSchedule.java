@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.ReplayCause;
+import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerVersions;
@@ -21,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The opened query stages of one job, and its running attempts. */
@@ -39,6 +41,7 @@ public final class JobSchedule {
   final JobListener listener;
   final FailureTracker failures = new FailureTracker();
   final RecoveryTracker recoveries = new RecoveryTracker();
+  final JobStatistics statistics = new JobStatistics();
   final SlotShare share = new SlotShare();
   final AtomicInteger collectingCount = new AtomicInteger();
 
@@ -78,7 +81,8 @@ public final class JobSchedule {
     this.remainingZombieCount = faults.zombieCount();
   }
 
-  void openStage(OpenedStage opened) {
+  void openStage(OpenedStage opened, long nowNanos) {
+    statistics.addStage(opened.stageIndex(), nowNanos);
     StageSchedule stage = new StageSchedule(opened);
     if (stage.countUnassigned() > 0) {
       stagesByFirstIndex.put(opened.firstBatchIndex(), stage);
@@ -121,6 +125,7 @@ public final class JobSchedule {
     if (!injectedQueue.isEmpty()) {
       Assignment injected = injectedQueue.remove();
       countReplay(
+          injected.batchIndex(),
           injected.kind() == Assignment.Kind.ZOMBIE ? ReplayCause.ZOMBIE : ReplayCause.INJECTED);
       return injected;
     }
@@ -153,10 +158,10 @@ public final class JobSchedule {
   /** Returns a redelivery or a speculative attempt. */
   Assignment createRepeatedAssignment(int index, ReplayCause cause) {
     if (recoveries.isLost(index)) {
-      countReplay(ReplayCause.RECOVERY);
+      countReplay(index, ReplayCause.RECOVERY);
       return createAssignment(index, Assignment.Kind.RECOVERY, false, 0);
     }
-    countReplay(cause);
+    countReplay(index, cause);
     return createAssignment(
         index,
         failures.needsIsolation(index) ? Assignment.Kind.ISOLATED : Assignment.Kind.REGULAR,
@@ -177,7 +182,8 @@ public final class JobSchedule {
         false);
   }
 
-  private void countReplay(ReplayCause cause) {
+  private void countReplay(int index, ReplayCause cause) {
+    statistics.addRetry(getStage(index).stageIndex);
     replayCounts.merge(cause, 1, Integer::sum);
   }
 
@@ -284,6 +290,28 @@ public final class JobSchedule {
   Map<Integer, Integer> getDispatchedCounts() {
     return stagesByFirstIndex.values().stream()
         .collect(Collectors.toMap(stage -> stage.stageIndex, StageSchedule::getDispatchedCount));
+  }
+
+  /** Returns the bytes that the unfinished batches have written, each counted once. */
+  long sumUnfinishedOutputBytes() {
+    return streamUnfinishedBatches()
+        .mapToLong(
+            attempts ->
+                attempts.stream().mapToLong(attempt -> attempt.outputSizeBytes).max().orElse(0))
+        .sum();
+  }
+
+  JobStatistics.Snapshot createSnapshot(List<StageProgress> stages, long nowNanos) {
+    return statistics.createSnapshot(
+        stages,
+        streamUnfinishedBatches().flatMap(List::stream).filter(attempt -> attempt.hasStarted),
+        nowNanos);
+  }
+
+  private Stream<List<Delivery>> streamUnfinishedBatches() {
+    return attemptsByIndex.entrySet().stream()
+        .filter(batch -> isMissing(batch.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   Map<ReplayCause, Integer> getReplayCounts() {

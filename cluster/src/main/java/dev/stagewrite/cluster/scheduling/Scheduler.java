@@ -3,16 +3,13 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.ReplayCause;
+import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.job.Fragment;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -42,13 +39,12 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final long epoch;
   private final LongSupplier nanoClock;
   private final EventCounters counters;
-  private final Consumer<JobKey> zombieListener;
+  private final ReportHandler reportHandler;
   private final Dispatcher dispatcher;
   private final Speculator speculator;
   private final Preemptor preemptor;
   private long lastTickNanos;
   private boolean isStopped;
-  private boolean hasQueuedRecoveryWork;
 
   /**
    * Creates a scheduler that passes to {@code zombieListener} the job of each injected zombie that
@@ -59,8 +55,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     this.epoch = epoch;
     this.nanoClock = nanoClock;
     this.counters = counters;
-    this.zombieListener = zombieListener;
+
     this.dispatcher = new Dispatcher(epoch, counters);
+    this.reportHandler = new ReportHandler(dispatcher, counters, zombieListener);
     this.speculator = new Speculator(dispatcher, counters);
     this.preemptor = new Preemptor(dispatcher, counters);
     this.lastTickNanos = nanoClock.getAsLong();
@@ -83,7 +80,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             worker = registerWorker(message.registration(), sender);
           }
           if (worker != null) {
-            applyMessage(worker, message);
+            reportHandler.applyMessage(worker, message, nanoClock.getAsLong());
           }
         }
       }
@@ -110,7 +107,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   /** Adopts the attempts of these stages that workers already hold, and dispatches the others. */
   public synchronized void openStages(JobSchedule job, List<OpenedStage> stages) {
     if (dispatcher.jobs.contains(job)) {
-      stages.forEach(job::openStage);
+      stages.forEach(stage -> job.openStage(stage, nanoClock.getAsLong()));
       dispatcher.workers.forEach(worker -> adoptDeliveries(worker, job));
       dispatchAll();
     }
@@ -160,7 +157,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     if (failure != null) {
       synchronized (this) {
         job.markMissing(batchIndex);
-        countFailure(job, batchIndex, failure, null);
+        reportHandler.countFailure(job, batchIndex, failure, null);
       }
     }
   }
@@ -204,15 +201,13 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
   /** Returns the bytes that the unfinished batches of a job have written, each counted once. */
   public synchronized long sumUnfinishedOutputBytes(JobSchedule job) {
-    return job.attemptsByIndex.entrySet().stream()
-        .filter(batch -> job.isMissing(batch.getKey()))
-        .mapToLong(
-            batch ->
-                batch.getValue().stream()
-                    .mapToLong(attempt -> attempt.outputSizeBytes)
-                    .max()
-                    .orElse(0))
-        .sum();
+    return job.sumUnfinishedOutputBytes();
+  }
+
+  /** Returns the measurements of a job whose stages have the given progress. */
+  public synchronized JobStatistics.Snapshot getStatistics(
+      JobSchedule job, List<StageProgress> stages) {
+    return job.createSnapshot(stages, nanoClock.getAsLong());
   }
 
   /** Returns the numbers of attempts beyond the first of each batch. */
@@ -314,179 +309,6 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       if (job != null) {
         job.removeAttempt(delivery);
       }
-    }
-  }
-
-  private void applyMessage(WorkerSession worker, WorkerMessage message) {
-    long nowNanos = nanoClock.getAsLong();
-    worker.silenceNanos = 0;
-    worker.isDraining = message.isDraining();
-    if (worker.isUnresponsive) {
-      restoreDeliveries(worker, nowNanos);
-    }
-    for (WorkerMessage.InputSize inputSize : message.inputSizes()) {
-      Delivery delivery = worker.deliveries.get(inputSize.assignmentId());
-      if (delivery != null) {
-        delivery.inputSizeBytes = inputSize.sizeBytes();
-        if (delivery.job != null) {
-          delivery.getStage().timings.addInputSize(delivery);
-        }
-      }
-    }
-
-    for (WorkerMessage.Computed computed : message.computed()) {
-      Delivery delivery = worker.deliveries.get(computed.assignmentId());
-      if (delivery != null) {
-        worker.releaseSlot(delivery, nowNanos);
-        delivery.inputSizeBytes = computed.inputSizeBytes();
-        if (delivery.job != null && !delivery.isAdopted) {
-          worker.addSlowdown(delivery.getStage().timings.addComputed(delivery, computed, nowNanos));
-        }
-      }
-    }
-    for (WorkerMessage.Report report : message.reports()) {
-      Delivery delivery = worker.deliveries.get(report.assignmentId());
-      if (delivery != null) {
-        applyReport(delivery, report, nowNanos);
-      }
-    }
-    applyOutputSizes(worker, message.outputSizes(), nowNanos);
-    if (hasQueuedRecoveryWork) {
-      // Many batches may have been queued, which must not all go to this worker.
-      hasQueuedRecoveryWork = false;
-      dispatchAll();
-    }
-    dispatcher.fillWorker(worker, nowNanos);
-    dispatcher.sendDirectives();
-  }
-
-  private static void applyOutputSizes(
-      WorkerSession worker, List<WorkerMessage.OutputSize> outputSizes, long nowNanos) {
-    List<Delivery> slotHolders = new ArrayList<>();
-    for (WorkerMessage.OutputSize outputSize : outputSizes) {
-      Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
-      if (delivery != null) {
-        delivery.outputSizeBytes = outputSize.sizeBytes();
-        slotHolders.add(delivery);
-      }
-    }
-    worker.confirmSlotHolders(slotHolders, nowNanos);
-  }
-
-  /** Restores the attempts of a worker that was silent, and cancels those that lost meanwhile. */
-  private void restoreDeliveries(WorkerSession worker, long nowNanos) {
-    worker.isUnresponsive = false;
-    for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
-      JobSchedule job = delivery.job;
-      if (job != null
-          && (job.isMissing(delivery.assignment.batchIndex())
-              || delivery.assignment.isInjected())) {
-        job.addAttempt(delivery);
-      } else if (job != null) {
-        dispatcher.cancelDelivery(delivery, nowNanos);
-      }
-    }
-  }
-
-  private void applyReport(Delivery delivery, WorkerMessage.Report report, long nowNanos) {
-    JobSchedule job = delivery.job;
-    int batchIndex = delivery.assignment.batchIndex();
-    Failure failure = report.failure();
-    if (delivery.assignment.kind() == Assignment.Kind.ZOMBIE) {
-      // A draining worker returns its zombies before they write.
-      if (failure == null && !delivery.worker.isDraining) {
-        zombieListener.accept(delivery.assignment.plan().job());
-      }
-    } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
-      if (report.fragment() != null) {
-        acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
-      } else if (failure != null && failure.loss() != null) {
-        if (!job.isRestarting) {
-          job.addLoss(delivery, failure.loss());
-          hasQueuedRecoveryWork = true;
-        }
-      } else if (failure != null) {
-        delivery.worker.failureCount++;
-        job.failures.addWorkerFailure(delivery.worker, nowNanos);
-        job.failures.updateHealth(dispatcher.workers);
-        countFailure(job, batchIndex, failure, delivery.worker);
-      }
-    }
-    dispatcher.removeDelivery(delivery, nowNanos);
-  }
-
-  private void acceptFragment(
-      JobSchedule job,
-      Delivery delivery,
-      Fragment fragment,
-      boolean wasAlreadyStaged,
-      long nowNanos) {
-    int batchIndex = delivery.assignment.batchIndex();
-    delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
-    job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
-    if (job.recoveries.isLost(batchIndex)) {
-      job.addRecovery(batchIndex, nowNanos);
-      hasQueuedRecoveryWork = true;
-    } else {
-      job.collectingCount.incrementAndGet();
-      job.listener.collectFragment(fragment);
-    }
-    delivery.worker.stagedBatchCount++;
-    if (!wasAlreadyStaged) {
-      job.failures.addWorkerSuccess(delivery.worker);
-      if (!delivery.isAdopted) {
-        delivery.getStage().timings.addStaged(delivery, nowNanos);
-      }
-    }
-    for (Delivery other : job.getAttempts(batchIndex)) {
-      if (!other.equals(delivery) && !other.assignment.isInjected()) {
-        other.worker.faultCount +=
-            delivery.isSpeculative
-                    && other.hasStarted
-                    && other.startedAtNanos - delivery.assignedAtNanos < 0
-                ? 1
-                : 0;
-        dispatcher.cancelDelivery(other, nowNanos);
-      }
-    }
-  }
-
-  private void countFailure(
-      JobSchedule job, int batchIndex, Failure failure, @Nullable WorkerSession worker) {
-    String source = worker == null ? "the coordinator" : "worker " + worker.name;
-    counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
-    LOGGER.warn(
-        "table={} job={} batch={} failed on {}: {}",
-        job.plan.job().table(),
-        job.plan.job().jobId(),
-        batchIndex,
-        source,
-        failure.toSingleLine());
-    if (failure.code() == ErrorCode.DATA_ERROR) {
-      job.listener.failJob(
-          new Failure(
-              failure.code(),
-              String.format(
-                  Locale.ROOT,
-                  "Job '%s' stopped, because batch %d failed on %s: %s",
-                  job.plan.job().jobId(),
-                  batchIndex,
-                  source,
-                  failure.message())));
-    } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
-        && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
-        && job.failures.addBatchFailure(batchIndex)) {
-      job.listener.failJob(
-          new Failure(
-              failure.code(),
-              String.format(
-                  Locale.ROOT,
-                  "Job '%s' stopped after %d failures of batch %d, the last on %s: %s",
-                  job.plan.job().jobId(),
-                  FailureTracker.FAILURE_LIMIT,
-                  batchIndex,
-                  source,
-                  failure.message())));
     }
   }
 }

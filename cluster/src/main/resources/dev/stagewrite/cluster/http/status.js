@@ -1,39 +1,6 @@
 "use strict";
 
-const REFRESH_INTERVAL_MILLIS = 2000;
-const REQUEST_TIMEOUT_MILLIS = 10000;
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const numberFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 1 });
 const selectedTable = new URLSearchParams(location.search).get("table");
-
-// Strings become text nodes, so names and messages are never parsed as markup.
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function formatTime(timeMillis) {
-  return new Date(timeMillis).toISOString().slice(0, 19).replace("T", " ");
-}
-
-// `columns` maps each heading to a function of a row. Numbers are formatted and right-aligned.
-function renderTable(id, rows, emptyText, columns) {
-  const container = document.getElementById(id);
-  if (rows.length === 0) {
-    container.replaceChildren(createElement("p", { className: "empty" }, emptyText));
-    return;
-  }
-  const createCell = (tag, value, content) =>
-    createElement(tag, { className: typeof value === "number" ? "number" : "" }, content);
-  const entries = Object.entries(columns);
-  const headings = entries.map(([heading, getValue]) => createCell("th", getValue(rows[0]), heading));
-  const bodyRows = rows.map((row) => createElement("tr", {}, ...entries.map(([, getValue]) => {
-    const value = getValue(row);
-    return createCell("td", value, typeof value === "number" ? numberFormat.format(value) : value ?? "");
-  })));
-  container.replaceChildren(createElement("table", {}, createElement("tr", {}, ...headings), ...bodyRows));
-}
 
 function describeOutcome({ progress, schedule }) {
   if (progress.failure) {
@@ -42,12 +9,12 @@ function describeOutcome({ progress, schedule }) {
   if (progress.result) {
     return `version ${progress.result.version}`;
   }
-  return schedule.missingBatches && `missing ${schedule.missingBatches}`;
+  return [schedule.missingBatches && `missing ${schedule.missingBatches}`, ...progress.warnings].join(". ");
 }
 
 function renderJobs(jobs) {
   renderTable("jobs", jobs, "No jobs.", {
-    "Job": (job) => job.progress.key.jobId,
+    "Job": ({ progress: { key } }) => createElement("a", { href: `job?${new URLSearchParams(key)}` }, key.jobId),
     "Table": ({ progress: { key } }) =>
       createElement("a", { href: `?${new URLSearchParams({ table: key.table })}` }, key.table),
     "Phase": (job) => job.progress.phase.toLowerCase(),
@@ -74,12 +41,10 @@ function createChart(samples, unit, getTotal) {
   const rates = samples.slice(1).map((sample, index) =>
     1000 * (getTotal(sample) - getTotal(samples[index])) / Math.max(1, sample.timeMillis - samples[index].timeMillis));
   const peakRate = Math.max(0, ...rates);
-  const line = document.createElementNS(SVG_NAMESPACE, "polyline");
-  line.setAttribute("points", rates.map((rate, index) => `${index},${99 - 96 * rate / (peakRate || 1)}`).join(" "));
-  const chart = document.createElementNS(SVG_NAMESPACE, "svg");
-  chart.setAttribute("viewBox", `0 0 ${Math.max(1, rates.length - 1)} 100`);
-  chart.setAttribute("preserveAspectRatio", "none");
-  chart.append(line);
+  const points = rates.map((rate, index) => `${index},${99 - 96 * rate / (peakRate || 1)}`).join(" ");
+  const chart = createSvgElement("svg",
+    { viewBox: `0 0 ${Math.max(1, rates.length - 1)} 100`, preserveAspectRatio: "none" },
+    createSvgElement("polyline", { points }));
   const caption = `${unit}: ${numberFormat.format(rates.at(-1) ?? 0)} now, ${numberFormat.format(peakRate)} at peak`;
   const axis = createElement("div", { className: "axis" },
     createElement("span", {}, `${rates.length} s ago`), createElement("span", {}, "now"));
@@ -90,8 +55,9 @@ function renderStatus(status) {
   const slotCount = status.workers.reduce((sum, worker) => sum + worker.slotCount, 0);
   document.getElementById("summary").textContent = status.role === "active"
     ? `${status.name} is active in epoch ${status.epoch}. Workers: ${status.workers.length}. Slots: ${slotCount}.`
-    : `${status.name} is a standby. Jobs and workers are on the active coordinator: ${status.activeName ?? "unknown"}.`;
-  renderJobs([...status.jobs].reverse());
+    : `${status.name} has the role ${status.role}. Jobs and workers are on the active coordinator: ${status.activeName ?? "unknown"}.`;
+  renderJobs([...status.jobs].reverse()
+    .sort((first, second) => isRunning(second.progress.phase) - isRunning(first.progress.phase)));
   document.getElementById("throughput").replaceChildren(
     createChart(status.throughput, "Batches/s", (sample) => sample.batchCount),
     createChart(status.throughput, "Rows/s", (sample) => sample.rowCount),
@@ -128,29 +94,9 @@ async function renderHistory(tables) {
   });
 }
 
-async function fetchDocument(path) {
-  // Built from the origin, because fetch refuses a URL that inherits credentials from the page's.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.message);
-  }
-  return body;
-}
-
-async function refreshPage() {
-  const error = document.getElementById("error");
-  try {
-    const status = await fetchDocument("status.json");
-    renderStatus(status);
-    await renderHistory([...new Set(status.jobs.map((job) => job.progress.key.table).reverse())]);
-    error.hidden = true;
-  } catch (failure) {
-    error.textContent = `The page is not up to date: ${failure.message}`;
-    error.hidden = false;
-  }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
-}
-
-refreshPage();
+refreshPage(async () => {
+  const status = await fetchDocument("status.json");
+  renderStatus(status);
+  await renderHistory([...new Set(status.jobs.map((job) => job.progress.key.table).reverse())]);
+  return true;
+});

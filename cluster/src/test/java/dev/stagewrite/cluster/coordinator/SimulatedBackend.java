@@ -178,6 +178,11 @@ final class SimulatedBackend implements JobBackend {
       }
 
       @Override
+      public String describeBatchInput(int batchIndex) {
+        return "input " + batchIndex;
+      }
+
+      @Override
       public boolean isReplicated(int stageIndex) {
         return stageIndex % 3 != 0;
       }

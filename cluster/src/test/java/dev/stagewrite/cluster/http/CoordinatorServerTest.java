@@ -19,6 +19,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -93,6 +94,9 @@ class CoordinatorServerTest {
     "GET,/status.json,200,200",
     "GET,/v1/config,200,200",
     "POST,/api/v1/submit,401,400",
+    "POST,/api/v1/abort,401,400",
+    "POST,/api/v1/explain,401,400",
+    "POST,/api/v1/profile,400,400",
     "GET,/v1/../status.json,200,200",
     "DELETE,/v1/namespaces/default/tables/result,403,403",
     "GET,/history.json?table=ftp://x,400,400"
@@ -171,10 +175,11 @@ class CoordinatorServerTest {
 
   @Test
   void listsNamespacesAndTablesOfTheWarehouseOnly() throws Exception {
-    cluster.startCoordinator();
+    Coordinator coordinator = cluster.startCoordinator();
     cluster.startWorker(1);
     publishVersion("result", "job");
     publishVersion("billing/eu/lines 2027", "job");
+    waitUntil(() -> coordinator.getLastCommitMillisByTable().size() == 2);
     assertThat(getCatalog("/v1/namespaces").get("namespaces"))
         .hasToString("[[\"default\"],[\"billing\"]]");
     assertThat(getCatalog("/v1/namespaces?parent=billing").get("namespaces"))
@@ -198,7 +203,12 @@ class CoordinatorServerTest {
         .contains(
             "stagewrite_coordinator_staged_rows_total 40.0",
             "stagewrite_coordinator_workers 1.0",
-            "stagewrite_catalog_load_seconds_count 1");
+            "stagewrite_catalog_load_seconds_count 1",
+            "stagewrite_coordinator_batch_duration_seconds_count 4",
+            "stagewrite_coordinator_stage_duration_seconds_count 2",
+            "stagewrite_table_last_commit_timestamp_seconds{table=\""
+                + cluster.getWarehouse()
+                + "/result\"} 1.");
   }
 
   @Test
@@ -252,21 +262,12 @@ class CoordinatorServerTest {
                     job ->
                         job.progress().stagedBatchCount() == 2
                             && !job.schedule().stragglers().isEmpty()));
-    String page =
-        runProgram(
-            browser.get().toString(),
-            "--headless",
-            "--no-sandbox",
-            "--disable-gpu",
-            "--disable-dev-shm-usage",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            "--user-data-dir=" + directory.resolve("browser"),
-            "--virtual-time-budget=1500",
-            "--dump-dom",
-            "http://user:" + TOKEN + "@" + cluster.getEndpoints().get(0).getAuthority() + "/");
+    String page = renderPage(browser.get(), "/");
+    String jobPage =
+        renderPage(
+            browser.get(),
+            "/job?jobId=second-job&table="
+                + URLEncoder.encode(cluster.getWarehouse().resolve(tableName).uri(), UTF_8));
     isBlocked.set(false);
     assertThat(page)
         .contains(
@@ -281,6 +282,32 @@ class CoordinatorServerTest {
             "<polyline",
             "&lt;b&gt;lines")
         .doesNotContain("No stragglers", "not up to date", "<b>lines</");
+    assertThat(jobPage)
+        .contains(
+            "Stage 0: 2/3",
+            "SELECT id FROM events",
+            "002.parquet",
+            "uploading",
+            "Batch 1 of stage 0",
+            "&lt;b&gt;lines")
+        .doesNotContain("not up to date", "NaN", "undefined");
+  }
+
+  private String renderPage(Path browser, String path) throws Exception {
+    return runProgram(
+        browser.toString(),
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--disable-dev-shm-usage",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--user-data-dir=" + directory.resolve("browser"),
+        "--virtual-time-budget=1500",
+        "--dump-dom",
+        "http://user:" + READ_TOKEN + "@" + cluster.getEndpoints().get(0).getAuthority() + path);
   }
 
   @ParameterizedTest

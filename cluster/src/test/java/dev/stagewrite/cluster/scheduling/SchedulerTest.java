@@ -4,172 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
-import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.ReplayCause;
+import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.Assignment;
-import dev.stagewrite.cluster.messages.MessageEndpoint;
-import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.storage.Location;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Drives the scheduler with scripted workers and a manual clock. */
-class SchedulerTest {
-  private static final long EPOCH = 7;
-  private static final WorkerVersions VERSIONS =
-      new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, Set.of());
-  private final AtomicLong clock = new AtomicLong();
-  private final Scheduler scheduler =
-      new Scheduler(EPOCH, clock::get, new EventCounters(), key -> {});
-  private final List<Integer> collectedIndexes = new ArrayList<>();
-  private final List<Failure> jobFailures = new ArrayList<>();
-  private final List<FakeWorker> workers = new ArrayList<>();
-  private boolean isCommitterStalled;
-
-  private final class FakeWorker {
-    final List<Assignment> held = new ArrayList<>();
-    final MessageEndpoint.Receiver<WorkerMessage> connection;
-    boolean isSilent;
-
-    FakeWorker(int slotCount, Assignment... adopted) {
-      this(slotCount, VERSIONS, adopted);
-    }
-
-    FakeWorker(int slotCount, WorkerVersions versions, Assignment... adopted) {
-      held.addAll(List.of(adopted));
-      connection =
-          scheduler.acceptConnection(
-              message -> {
-                held.addAll(message.assignments());
-                held.removeIf(assignment -> message.cancelledIds().contains(assignment.id()));
-              });
-      connection.receiveMessage(
-          new WorkerMessage(
-              EPOCH,
-              new WorkerMessage.Registration(
-                  "worker-" + workers.size(), slotCount, List.of(adopted), List.of(), versions),
-              List.of(),
-              List.of(),
-              List.of(),
-              List.of(),
-              false));
-      workers.add(this);
-    }
-
-    Assignment stageOldest(long computeMillis) {
-      Assignment assignment = held.remove(0);
-      sendEvents(
-          List.of(
-              new WorkerMessage.Computed(
-                  assignment.id(), 160_000_000, computeMillis * 1_000_000, 0, 0)),
-          List.of(
-              new WorkerMessage.Report(
-                  assignment.id(),
-                  new Fragment(assignment.batchIndex(), 1, null, "attempt", List.of(), null),
-                  null,
-                  false)));
-      return assignment;
-    }
-
-    void failOldest(ErrorCode code) {
-      sendEvents(
-          List.of(),
-          List.of(
-              new WorkerMessage.Report(
-                  held.remove(0).id(), null, new Failure(code, "the cause"), false)));
-    }
-
-    void sendEvents(List<WorkerMessage.Computed> computed, List<WorkerMessage.Report> reports) {
-      connection.receiveMessage(
-          new WorkerMessage(EPOCH, null, List.of(), computed, reports, List.of(), false));
-    }
-
-    List<Integer> getIndexes() {
-      return held.stream().map(Assignment::batchIndex).toList();
-    }
-  }
-
-  private static PlanKey createPlanKey(String jobId) {
-    return new PlanKey(new JobKey(Location.parse("s3://warehouse/table"), jobId), "plan");
-  }
-
-  private void openStage(JobSchedule job, int stageIndex, int firstBatchIndex, int batchCount) {
-    BitSet missingOffsets = new BitSet();
-    missingOffsets.set(0, batchCount);
-    scheduler.openStages(
-        job,
-        List.of(
-            new OpenedStage(
-                stageIndex, firstBatchIndex, true, missingOffsets, null, BatchInputs.NONE)));
-  }
-
-  private JobSchedule addJob(String jobId, int batchCount, int priority, InjectedFaults faults) {
-    AtomicReference<JobSchedule> added = new AtomicReference<>();
-    JobSchedule job =
-        new JobSchedule(
-            createPlanKey(jobId),
-            priority,
-            faults,
-            new JobListener() {
-              @Override
-              public void collectFragment(Fragment fragment) {
-                collectedIndexes.add(fragment.batchIndex());
-                if (!isCommitterStalled) {
-                  scheduler.finishCollection(added.get(), fragment.batchIndex(), null);
-                }
-              }
-
-              @Override
-              public boolean canRunOn(WorkerVersions versions) {
-                return versions.equals(VERSIONS);
-              }
-
-              @Override
-              public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
-                throw new AssertionError("No data was lost");
-              }
-
-              @Override
-              public void failJob(Failure failure) {
-                jobFailures.add(failure);
-              }
-            });
-    added.set(job);
-    scheduler.addJob(job);
-    openStage(job, 0, 0, batchCount);
-    return job;
-  }
-
-  private JobSchedule addJob(int batchCount) {
-    return addJob("job", batchCount, 0, InjectedFaults.NONE);
-  }
-
-  private void advanceClock(long millis) {
-    for (long elapsed = 0; elapsed < millis; elapsed += 20) {
-      clock.addAndGet(20_000_000);
-      workers.stream()
-          .filter(worker -> !worker.isSilent)
-          .forEach(worker -> worker.sendEvents(List.of(), List.of()));
-      scheduler.runTick();
-    }
-  }
-
+class SchedulerTest extends SchedulerFixture {
   @Test
   void fillsIdleSlotsBeforeAnyWorkerPrefetches() {
     List<FakeWorker> fakeWorkers = List.of(new FakeWorker(1), new FakeWorker(1), new FakeWorker(1));
@@ -234,65 +85,6 @@ class SchedulerTest {
     assertThat(current.getIndexes()).containsExactly(0, 1);
   }
 
-  private List<String> listJobIds(FakeWorker worker) {
-    return worker.held.stream().map(assignment -> assignment.plan().job().jobId()).toList();
-  }
-
-  @Test
-  void preemptsDownToTheFairShareAfterTenSeconds() {
-    FakeWorker worker = new FakeWorker(4);
-    addJob("endless", 100, 0, InjectedFaults.NONE);
-    addJob("invoices", 100, 0, InjectedFaults.NONE);
-
-    advanceClock(9000);
-    assertThat(listJobIds(worker)).filteredOn("endless"::equals).hasSize(8);
-    advanceClock(2000);
-    List<Assignment> survivors = List.copyOf(worker.held);
-    advanceClock(60_000);
-
-    assertThat(listJobIds(worker)).containsExactly("endless", "endless", "invoices", "invoices");
-    assertThat(worker.held).isEqualTo(survivors);
-  }
-
-  @Test
-  void preemptsLowerPriorityAtOnceAndReturnsItsSlotsAfterwards() {
-    FakeWorker worker = new FakeWorker(4);
-    addJob("endless", 100, 0, InjectedFaults.NONE);
-    JobSchedule job = addJob("invoices", 4, 1, InjectedFaults.NONE);
-
-    advanceClock(20);
-    assertThat(listJobIds(worker)).hasSize(4).containsOnly("invoices");
-    IntStream.range(0, 4).forEach(unused -> worker.stageOldest(10));
-    advanceClock(1000);
-    assertThat(worker.held).as("at a barrier").isEmpty();
-    scheduler.removeJob(job, true);
-
-    assertThat(listJobIds(worker)).hasSize(8).containsOnly("endless");
-  }
-
-  @Test
-  void letsTwoJobsOfLongBatchesFinishOnOneSlot() {
-    FakeWorker worker = new FakeWorker(1);
-    addJob("first", 1, 0, InjectedFaults.NONE);
-    addJob("second", 1, 0, InjectedFaults.NONE);
-
-    int runningSeconds = 0;
-    for (int second = 0; second < 1800 && collectedIndexes.size() < 2; second++) {
-      Optional<Assignment> running = worker.held.stream().findFirst();
-      advanceClock(1000);
-      runningSeconds =
-          running.isPresent() && running.equals(worker.held.stream().findFirst())
-              ? runningSeconds + 1
-              : 0;
-      if (runningSeconds == 300) {
-        worker.stageOldest(300_000);
-        runningSeconds = 0;
-      }
-    }
-
-    assertThat(collectedIndexes).hasSize(2);
-  }
-
   @Test
   void reachesHealthyWorkerPastHungOnesAndAvoidsThemInTheNextJob() {
     List<FakeWorker> hungWorkers = List.of(new FakeWorker(8), new FakeWorker(8), new FakeWorker(8));
@@ -311,6 +103,42 @@ class SchedulerTest {
 
     assertThat(collectedIndexes).hasSize(16);
     assertThat(hungWorkers).allSatisfy(worker -> assertThat(worker.held).hasSize(1));
+  }
+
+  @Test
+  void profilesLargeJobInBoundedSpaceAndNamesItsUnfinishedBatch() {
+    new FakeWorker(1);
+    FakeWorker worker = new FakeWorker(1);
+    JobSchedule job = addJob(10_000);
+    for (int step = 0; step < 2; step++) {
+      while (!worker.held.isEmpty()) {
+        worker.stageOldest(1);
+      }
+      advanceClock(20);
+    }
+    advanceClock(2000);
+
+    JobStatistics.Snapshot snapshot =
+        scheduler.getStatistics(
+            job,
+            List.of(
+                new StageProgress(
+                    0, "scan", List.of(), StageProgress.Status.RUNNING, 10_000, 9999)));
+
+    assertThat(snapshot.timeline()).hasSize(1250);
+    assertThat(snapshot.stages().get(0).inputSizeBytes()).isEqualTo(9999 * 160_000_000L);
+    assertThat(
+            JobProfile.of(
+                    JobProgress.ofEmpty(job.plan.job(), JobProgress.Phase.RUNNING, null),
+                    "",
+                    0,
+                    3000,
+                    960,
+                    snapshot.stages(),
+                    snapshot.timeline())
+                .bottleneck())
+        .isEqualTo(
+            "Stage 0 took 2.0 of 3.0 s: batch 0, with 0 B of input, has been computing for 2.0 s on worker worker-0");
   }
 
   @Test

@@ -1,0 +1,152 @@
+package dev.stagewrite.cli.job;
+
+import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cluster.api.BatchProfile;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
+import dev.stagewrite.cluster.api.StageProfile;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.ByteSizes;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.table.Table;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Explains where a job spent its time. */
+@Command(
+    name = "profile",
+    description = {
+      "Shows a job's outcome, its bottleneck, and the time, rows, bytes, spill, retries and slowest batches of each query stage.",
+      "A running job needs STAGEWRITE_COORDINATORS."
+    },
+    footer = {
+      "%nExample:",
+      "  stagewrite job profile --table s3://warehouse/invoice_lines --job-id nightly-2027-01-07"
+    })
+public final class ProfileCommand implements Callable<Integer> {
+  private static final int PRINTED_BATCH_COUNT = 10;
+
+  @Mixin private JobOption job;
+  @Mixin private OutputOption output;
+
+  private record TextProfile(
+      String jobId,
+      String status,
+      @Nullable String error,
+      String bottleneck,
+      double seconds,
+      double planningSeconds,
+      double commitSeconds,
+      List<StageRow> stages,
+      List<BatchRow> slowestBatches) {}
+
+  private record StageRow(
+      int stage,
+      String batches,
+      double seconds,
+      String input,
+      long rows,
+      String output,
+      String spill,
+      int retries,
+      String fetch,
+      String queue,
+      String compute,
+      String upload,
+      String description) {
+    static StageRow of(StageProfile stage) {
+      StageProfile.BatchTimes times = stage.batchTimes();
+      long totalMillis =
+          Math.max(
+              1,
+              times.fetchMillis()
+                  + times.waitMillis()
+                  + times.computeMillis()
+                  + times.uploadMillis());
+      LongFunction<String> toPercent =
+          millis -> Math.round(100.0 * (double) millis / (double) totalMillis) + "%";
+      return new StageRow(
+          stage.stageIndex(),
+          stage.stagedBatchCount() + "/" + Objects.toString(stage.batchCount(), "?"),
+          stage.durationMillis() / 1e3,
+          ByteSizes.formatSize(stage.inputSizeBytes()),
+          stage.rowCount(),
+          ByteSizes.formatSize(stage.outputSizeBytes()),
+          ByteSizes.formatSize(stage.spilledBytes()),
+          stage.retryCount(),
+          toPercent.apply(times.fetchMillis()),
+          toPercent.apply(times.waitMillis()),
+          toPercent.apply(times.computeMillis()),
+          toPercent.apply(times.uploadMillis()),
+          stage.description());
+    }
+  }
+
+  private record BatchRow(
+      int stage,
+      int batch,
+      double seconds,
+      String phase,
+      String worker,
+      String size,
+      String spill,
+      String input) {
+    static BatchRow of(BatchProfile batch) {
+      return new BatchRow(
+          batch.stageIndex(),
+          batch.batchIndex(),
+          batch.durationMillis() / 1e3,
+          batch.phase().name().toLowerCase(Locale.ROOT),
+          batch.workerName(),
+          ByteSizes.formatSize(batch.inputSizeBytes()),
+          ByteSizes.formatSize(batch.spilledBytes()),
+          Objects.toString(batch.input(), ""));
+    }
+  }
+
+  @Override
+  public Integer call() {
+    JobProfile profile = readProfile();
+    output.printResult(
+        output.isJson()
+            ? profile
+            : new TextProfile(
+                profile.key().jobId(),
+                profile.phase().name().toLowerCase(Locale.ROOT),
+                profile.failure() == null ? null : profile.failure().message(),
+                profile.bottleneck(),
+                profile.durationMillis() / 1e3,
+                profile.planningMillis() / 1e3,
+                profile.commitMillis() / 1e3,
+                profile.stages().stream().map(StageRow::of).toList(),
+                profile.stages().stream()
+                    .flatMap(stage -> stage.slowestBatches().stream())
+                    .sorted(Comparator.comparingLong(BatchProfile::durationMillis).reversed())
+                    .limit(PRINTED_BATCH_COUNT)
+                    .map(BatchRow::of)
+                    .toList()));
+    return 0;
+  }
+
+  /** The profile of an ended job needs no coordinator. */
+  private JobProfile readProfile() {
+    Table table = job.openTable();
+    return CoordinatorClient.fromVariables(System.getenv())
+        .filter(
+            client ->
+                !new JobStateMachine(table, job.getJobId()).readState().state().hasEnded()
+                    || table
+                        .getStore()
+                        .headObject(table.getLayout().getProfile(job.getJobId()))
+                        .isEmpty())
+        .map(client -> client.getProfile(new JobKey(table.getLocation(), job.getJobId())))
+        .orElseGet(() -> JobProfile.readProfile(table, job.getJobId()));
+  }
+}

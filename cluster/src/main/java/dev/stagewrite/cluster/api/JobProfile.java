@@ -1,0 +1,98 @@
+package dev.stagewrite.cluster.api;
+
+import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.table.Table;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome and the measurements of a job's latest run. Its size does not grow with the batch
+ * count.
+ *
+ * @param durationMillis from the submission until the outcome, or until now
+ * @param planningMillis from the submission until the measured stages began
+ * @param commitMillis from the last batch's report until the version was visible
+ * @param bottleneck the longest part of the job and its cause, in words
+ * @param timeline an even sample of the staged batches
+ */
+public record JobProfile(
+    JobKey key,
+    JobProgress.Phase phase,
+    @Nullable CommitResult result,
+    @Nullable Failure failure,
+    String sql,
+    long submittedAtMillis,
+    long durationMillis,
+    long planningMillis,
+    long commitMillis,
+    String bottleneck,
+    List<StageProfile> stages,
+    List<BatchProfile> timeline) {
+  public static final RecordFormat<JobProfile> FORMAT =
+      RecordFormat.of("profile", JobProfile.class, 2);
+
+  /** Returns a profile with the outcome in {@code progress}, and derives its bottleneck. */
+  public static JobProfile of(
+      JobProgress progress,
+      String sql,
+      long submittedAtMillis,
+      long durationMillis,
+      long planningMillis,
+      List<StageProfile> stages,
+      List<BatchProfile> timeline) {
+    long commitMillis = Math.round(progress.commitLatencyMillis());
+    StageProfile longest =
+        stages.stream()
+            .filter(stage -> stage.status() != StageProgress.Status.WAITING)
+            .max(Comparator.comparingLong(StageProfile::durationMillis))
+            .orElse(null);
+    long otherMillis = Math.max(planningMillis, commitMillis);
+    String bottleneck =
+        longest != null && longest.durationMillis() >= otherMillis
+            ? String.format(
+                Locale.ROOT,
+                "Stage %d took %.1f of %.1f s: %s",
+                longest.stageIndex(),
+                longest.durationMillis() / 1e3,
+                durationMillis / 1e3,
+                longest.describeLimit())
+            : String.format(
+                Locale.ROOT,
+                "%s took %.1f of %.1f s",
+                planningMillis >= commitMillis
+                    ? "Planning, with any work before a failover or restart,"
+                    : "Checking and committing",
+                otherMillis / 1e3,
+                durationMillis / 1e3);
+    return new JobProfile(
+        progress.key(),
+        progress.phase(),
+        progress.result(),
+        progress.failure(),
+        sql,
+        submittedAtMillis,
+        durationMillis,
+        planningMillis,
+        commitMillis,
+        bottleneck,
+        stages,
+        timeline);
+  }
+
+  /** Reads the profile that a coordinator stored when the job last stopped. */
+  public static JobProfile readProfile(Table table, String jobId) {
+    new JobStateMachine(table, jobId).readState();
+    return FORMAT
+        .findRecord(table.getStore(), table.getLayout().getProfile(jobId))
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Job '%s' has no stored profile. Only 'run' writes one, when the job stops; set STAGEWRITE_COORDINATORS to profile a running job",
+                    jobId));
+  }
+}

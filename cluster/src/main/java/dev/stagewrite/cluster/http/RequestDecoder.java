@@ -1,0 +1,93 @@
+package dev.stagewrite.cluster.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.QueryRequest;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Decodes the bodies of the job API. It normalizes locations, and refuses unknown properties. */
+final class RequestDecoder {
+  private RequestDecoder() {}
+
+  record TableRequest(String table) {
+    TableRequest {
+      requireNonNull(table, "table is missing");
+    }
+  }
+
+  static JobSubmission decodeSubmission(byte[] body) {
+    ObjectNode tree = Json.decodeValue(body, ObjectNode.class);
+    if (tree.get("query") instanceof ObjectNode query) {
+      completeQuery(query);
+    }
+    tree.putIfAbsent("shouldCommit", tree.booleanNode(true));
+    return convertTree(tree, JobSubmission.class);
+  }
+
+  static QueryRequest decodeQuery(byte[] body) {
+    ObjectNode tree = Json.decodeValue(body, ObjectNode.class);
+    completeQuery(tree);
+    return convertTree(tree, QueryRequest.class);
+  }
+
+  static JobKey decodeKey(byte[] body) {
+    JobKey key = convertTree(Json.decodeValue(body, ObjectNode.class), JobKey.class);
+    return new JobKey(normalizeLocation(key.table().uri()), key.jobId());
+  }
+
+  static Location decodeTable(byte[] body) {
+    return normalizeLocation(
+        convertTree(Json.decodeValue(body, ObjectNode.class), TableRequest.class).table());
+  }
+
+  /** Adds the defaults of the omitted options. */
+  private static void completeQuery(ObjectNode query) {
+    if (!Stream.of("jobId", "table", "sql").allMatch(name -> query.path(name).isTextual())) {
+      throw StagewriteException.ofInvalidInput(
+          "A query request needs jobId, table and sql as strings");
+    }
+    Location table = normalizeLocation(query.path("table").asText());
+    query.put("table", table.uri());
+    for (JsonNode locations : query.path("inputs")) {
+      for (int index = 0; locations instanceof ArrayNode array && index < array.size(); index++) {
+        array.set(index, normalizeLocation(array.get(index).asText()).uri());
+      }
+    }
+    Json.MAPPER
+        .valueToTree(
+            QueryRequest.of(
+                query.path("jobId").asText(), table, query.path("sql").asText(), Map.of()))
+        .properties()
+        .forEach(option -> query.putIfAbsent(option.getKey(), option.getValue()));
+  }
+
+  /** Unlike {@link Location#parse}, it refuses a path, which could be relative to this process. */
+  private static Location normalizeLocation(String uri) {
+    return Location.parse(new Location(uri).uri());
+  }
+
+  private static <T> T convertTree(JsonNode tree, Class<T> type) {
+    try {
+      return Json.MAPPER
+          .reader(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .treeToValue(tree, type);
+    } catch (JsonProcessingException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "Malformed " + type.getSimpleName() + ": " + e.getOriginalMessage(),
+          e);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.stagewrite.cluster.scheduling;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.Fragment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the events in workers' messages to the deliveries and their jobs. */
+final class ReportHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReportHandler.class);
+
+  private final Dispatcher dispatcher;
+  private final EventCounters counters;
+  private final Consumer<JobKey> zombieListener;
+  private boolean hasQueuedRecoveryWork;
+
+  ReportHandler(Dispatcher dispatcher, EventCounters counters, Consumer<JobKey> zombieListener) {
+    this.dispatcher = dispatcher;
+    this.counters = counters;
+    this.zombieListener = zombieListener;
+  }
+
+  void applyMessage(WorkerSession worker, WorkerMessage message, long nowNanos) {
+    worker.silenceNanos = 0;
+    worker.isDraining = message.isDraining();
+    if (worker.isUnresponsive) {
+      restoreDeliveries(worker, nowNanos);
+    }
+    for (WorkerMessage.InputSize inputSize : message.inputSizes()) {
+      Delivery delivery = worker.deliveries.get(inputSize.assignmentId());
+      if (delivery != null) {
+        delivery.inputSizeBytes = inputSize.sizeBytes();
+        if (delivery.job != null) {
+          delivery.getStage().timings.addInputSize(delivery);
+        }
+      }
+    }
+
+    for (WorkerMessage.Computed computed : message.computed()) {
+      Delivery delivery = worker.deliveries.get(computed.assignmentId());
+      if (delivery != null) {
+        worker.releaseSlot(delivery, nowNanos);
+        delivery.inputSizeBytes = computed.inputSizeBytes();
+        delivery.computed = computed;
+        delivery.computedAtNanos = nowNanos;
+        if (delivery.job != null && !delivery.isAdopted) {
+          worker.addSlowdown(delivery.getStage().timings.addComputed(delivery, computed, nowNanos));
+        }
+      }
+    }
+    for (WorkerMessage.Report report : message.reports()) {
+      Delivery delivery = worker.deliveries.get(report.assignmentId());
+      if (delivery != null) {
+        applyReport(delivery, report, nowNanos);
+      }
+    }
+    applyOutputSizes(worker, message.outputSizes(), nowNanos);
+    if (hasQueuedRecoveryWork) {
+      // Many batches may have been queued, which must not all go to this worker.
+      hasQueuedRecoveryWork = false;
+      dispatcher.fillAllWorkers(nowNanos);
+    }
+    dispatcher.fillWorker(worker, nowNanos);
+    dispatcher.sendDirectives();
+  }
+
+  private static void applyOutputSizes(
+      WorkerSession worker, List<WorkerMessage.OutputSize> outputSizes, long nowNanos) {
+    List<Delivery> slotHolders = new ArrayList<>();
+    for (WorkerMessage.OutputSize outputSize : outputSizes) {
+      Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
+      if (delivery != null) {
+        delivery.outputSizeBytes = outputSize.sizeBytes();
+        slotHolders.add(delivery);
+      }
+    }
+    worker.confirmSlotHolders(slotHolders, nowNanos);
+  }
+
+  /** Restores the attempts of a worker that was silent, and cancels those that lost meanwhile. */
+  private void restoreDeliveries(WorkerSession worker, long nowNanos) {
+    worker.isUnresponsive = false;
+    for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
+      JobSchedule job = delivery.job;
+      if (job != null
+          && (job.isMissing(delivery.assignment.batchIndex())
+              || delivery.assignment.isInjected())) {
+        job.addAttempt(delivery);
+      } else if (job != null) {
+        dispatcher.cancelDelivery(delivery, nowNanos);
+      }
+    }
+  }
+
+  private void applyReport(Delivery delivery, WorkerMessage.Report report, long nowNanos) {
+    JobSchedule job = delivery.job;
+    int batchIndex = delivery.assignment.batchIndex();
+    Failure failure = report.failure();
+    if (delivery.assignment.kind() == Assignment.Kind.ZOMBIE) {
+      // A draining worker returns its zombies before they write.
+      if (failure == null && !delivery.worker.isDraining) {
+        zombieListener.accept(delivery.assignment.plan().job());
+      }
+    } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
+      if (report.fragment() != null) {
+        acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
+      } else if (failure != null && failure.loss() != null) {
+        if (!job.isRestarting) {
+          job.addLoss(delivery, failure.loss());
+          hasQueuedRecoveryWork = true;
+        }
+      } else if (failure != null) {
+        delivery.worker.failureCount++;
+        job.failures.addWorkerFailure(delivery.worker, nowNanos);
+        job.failures.updateHealth(dispatcher.workers);
+        countFailure(job, batchIndex, failure, delivery.worker);
+      }
+    }
+    dispatcher.removeDelivery(delivery, nowNanos);
+  }
+
+  private void acceptFragment(
+      JobSchedule job,
+      Delivery delivery,
+      Fragment fragment,
+      boolean wasAlreadyStaged,
+      long nowNanos) {
+    int batchIndex = delivery.assignment.batchIndex();
+    delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
+    job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
+    if (job.recoveries.isLost(batchIndex)) {
+      job.addRecovery(batchIndex, nowNanos);
+      hasQueuedRecoveryWork = true;
+    } else {
+      job.collectingCount.incrementAndGet();
+      if (!wasAlreadyStaged) {
+        job.statistics.addBatch(delivery, fragment, nowNanos);
+        counters.addDuration(
+            EventCounters.Timing.BATCH, Duration.ofNanos(nowNanos - delivery.startedAtNanos));
+      }
+      job.listener.collectFragment(fragment);
+    }
+    delivery.worker.stagedBatchCount++;
+    if (!wasAlreadyStaged) {
+      job.failures.addWorkerSuccess(delivery.worker);
+      if (!delivery.isAdopted) {
+        delivery.getStage().timings.addStaged(delivery, nowNanos);
+      }
+    }
+    for (Delivery other : job.getAttempts(batchIndex)) {
+      if (!other.equals(delivery) && !other.assignment.isInjected()) {
+        other.worker.faultCount +=
+            delivery.isSpeculative
+                    && other.hasStarted
+                    && other.startedAtNanos - delivery.assignedAtNanos < 0
+                ? 1
+                : 0;
+        dispatcher.cancelDelivery(other, nowNanos);
+      }
+    }
+  }
+
+  void countFailure(
+      JobSchedule job, int batchIndex, Failure failure, @Nullable WorkerSession worker) {
+    String source = worker == null ? "the coordinator" : "worker " + worker.name;
+    counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
+    LOGGER.warn(
+        "table={} job={} batch={} failed on {}: {}",
+        job.plan.job().table(),
+        job.plan.job().jobId(),
+        batchIndex,
+        source,
+        failure.toSingleLine());
+    if (failure.code() == ErrorCode.DATA_ERROR) {
+      job.listener.failJob(
+          new Failure(
+              failure.code(),
+              String.format(
+                  Locale.ROOT,
+                  "Job '%s' stopped, because batch %d failed on %s: %s",
+                  job.plan.job().jobId(),
+                  batchIndex,
+                  source,
+                  failure.message())));
+    } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
+        && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
+        && job.failures.addBatchFailure(batchIndex)) {
+      job.listener.failJob(
+          new Failure(
+              failure.code(),
+              String.format(
+                  Locale.ROOT,
+                  "Job '%s' stopped after %d failures of batch %d, the last on %s: %s",
+                  job.plan.job().jobId(),
+                  FailureTracker.FAILURE_LIMIT,
+                  batchIndex,
+                  source,
+                  failure.message())));
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.stagewrite.cluster.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.messages.Assignment;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SharingTest extends SchedulerFixture {
+  private List<String> listJobIds(FakeWorker worker) {
+    return worker.held.stream().map(assignment -> assignment.plan().job().jobId()).toList();
+  }
+
+  @Test
+  void preemptsDownToTheFairShareAfterTenSeconds() {
+    FakeWorker worker = new FakeWorker(4);
+    addJob("endless", 100, 0, InjectedFaults.NONE);
+    addJob("invoices", 100, 0, InjectedFaults.NONE);
+
+    advanceClock(9000);
+    assertThat(listJobIds(worker)).filteredOn("endless"::equals).hasSize(8);
+    advanceClock(2000);
+    List<Assignment> survivors = List.copyOf(worker.held);
+    advanceClock(60_000);
+
+    assertThat(listJobIds(worker)).containsExactly("endless", "endless", "invoices", "invoices");
+    assertThat(worker.held).isEqualTo(survivors);
+  }
+
+  @Test
+  void preemptsLowerPriorityAtOnceAndReturnsItsSlotsAfterwards() {
+    FakeWorker worker = new FakeWorker(4);
+    addJob("endless", 100, 0, InjectedFaults.NONE);
+    JobSchedule job = addJob("invoices", 4, 1, InjectedFaults.NONE);
+
+    advanceClock(20);
+    assertThat(listJobIds(worker)).hasSize(4).containsOnly("invoices");
+    IntStream.range(0, 4).forEach(unused -> worker.stageOldest(10));
+    advanceClock(1000);
+    assertThat(worker.held).as("at a barrier").isEmpty();
+    scheduler.removeJob(job, true);
+
+    assertThat(listJobIds(worker)).hasSize(8).containsOnly("endless");
+  }
+
+  @Test
+  void letsTwoJobsOfLongBatchesFinishOnOneSlot() {
+    FakeWorker worker = new FakeWorker(1);
+    addJob("first", 1, 0, InjectedFaults.NONE);
+    addJob("second", 1, 0, InjectedFaults.NONE);
+
+    int runningSeconds = 0;
+    for (int second = 0; second < 1800 && collectedIndexes.size() < 2; second++) {
+      Optional<Assignment> running = worker.held.stream().findFirst();
+      advanceClock(1000);
+      runningSeconds =
+          running.isPresent() && running.equals(worker.held.stream().findFirst())
+              ? runningSeconds + 1
+              : 0;
+      if (runningSeconds == 300) {
+        worker.stageOldest(300_000);
+        runningSeconds = 0;
+      }
+    }
+
+    assertThat(collectedIndexes).hasSize(2);
+  }
+}

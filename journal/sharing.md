@@ -1,0 +1,47 @@
+# Sharing slots between jobs, and scheduling a graph of stages
+
+## Problem
+
+The dispatcher gave each job an equal share of *prefetch capacity*, and never took a slot back.
+
+- An endless cross join held every slot, and a second job staged nothing.
+- A job of small batches beside one of large batches took 12 times its time alone. Half of the
+  capacity at depth 2 is one batch for each slot, so the large job could occupy all of them.
+- At a barrier, the worker that reported last was filled first: a stage of 8 batches ran on one worker.
+- A job's lifecycle was eight flags in two classes, on the system clock, so none of this could be simulated.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fair queuing on each worker, by attained slot time | Not built. It shares one worker well, but with workers of one slot every small batch still waits behind a large one. It also gives slots away at each barrier of a short job. |
+| Whole workers for each job | Not built. It does nothing for a cluster of one worker. |
+| Limit each job's pending deliveries on the coordinator | Built. |
+
+A job's slot time follows from Little's law. With compute time `c`, fetch latency `l` and queueing time `w`,
+`p` pending deliveries occupy `p * c / (c + l + w)` slots. `SlotAllocator` computes max-min fair shares, sets `w` to the
+shortest compute time of any job, and solves for `p`. Equal jobs keep their usual prefetch; large batches
+beside small ones get almost none. Beyond its share, a job prefetches only behind its own batches. Below its
+share, its assignments go to the front of a worker's queue. A job keeps its share for 250 ms after its
+demand falls, which covers a barrier.
+
+Preemption handles what waiting cannot. It takes the newest attempts, and only ones that have run for 10 s,
+because shorter ones free their slots anyway. With more jobs than slots, two jobs of long batches would
+preempt each other for ever. Protecting the *victim* for longer each time would let an endless job block
+every later one, so the *evicted job's own wait* quadruples instead. A new job always waits 10 s.
+
+## What the simulation found
+
+`ClusterSimulationTest` runs the production coordinator (lease, job state machine, scheduler, committer, cleanup)
+in simulated time. The workers are models that speak the protocol; the real ones need threads and DuckDB. Each seed has
+three random stage graphs beside an endless job, with crashes at any request, pauses, hangs, lost connections, store
+failures and lost exchange data.
+
+| Finding | Seeds | Fix |
+|---|---|---|
+| The coordinator presumed which delivery held a slot. When an urgent assignment arrived just after an endless batch had taken the slot, the job seemed to have its share and waited for ever. | 3 of 200 | Workers report their slot holders. |
+| A batch waited behind an endless one while the only idle workers were marked slow. No job was above its share, so nothing was preempted. | 2 of 200 | After 8 s a batch moves to a slow worker too, and a job without any slot may always preempt. |
+| A healthy job was suspended after three quick failovers, because the end of its recovery reached the lease only with the next renewal. | 15 of 500 | The lease is written when the recovery ends. |
+
+My wrong guess was that presuming the order of starts is harmless, because errors correct themselves
+at the next report. An endless batch never reports.
