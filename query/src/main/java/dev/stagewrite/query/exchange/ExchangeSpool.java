@@ -27,11 +27,17 @@ import java.util.zip.CRC32C;
 final class ExchangeSpool implements AutoCloseable {
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
+  private static final int MAPPING_BYTES = 256 << 20;
+
   private final ScratchSpace scratchSpace;
   private final long heapLimitBytes;
   private final List<StoredRun> runs = new ArrayList<>();
   private final List<Path> paths = new ArrayList<>();
   private final AtomicLong sizeBytes = new AtomicLong();
+  private long spilledBytes;
+
+  /** Maps the spill file, which is sparse after this buffer's position. */
+  private ByteBuffer spillWindow = ByteBuffer.allocate(0);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record StoredRun(ByteBuffer content, int[] offsets, int[] rowCounts) {
@@ -52,25 +58,32 @@ final class ExchangeSpool implements AutoCloseable {
   void addRun(BlockWriter.Run run) {
     int length = run.offsets()[run.rowCounts().length];
 
-    ByteBuffer content =
-        sizeBytes.addAndGet(length) <= heapLimitBytes
-            ? ByteBuffer.wrap(Arrays.copyOf(run.bytes(), length))
-            : spillBytes(run.bytes(), length);
-    runs.add(new StoredRun(content, run.offsets(), run.rowCounts()));
-  }
-
-  private ByteBuffer spillBytes(byte[] bytes, int length) {
+    if (sizeBytes.addAndGet(length) <= heapLimitBytes) {
+      runs.add(
+          new StoredRun(
+              ByteBuffer.wrap(Arrays.copyOf(run.bytes(), length)), run.offsets(), run.rowCounts()));
+      return;
+    }
     try (FileChannel channel =
         FileChannel.open(
             paths.isEmpty() ? createFile() : paths.get(0),
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
-      long offset = channel.size();
-      RangeSink.of(channel).write(offset, ByteBuffer.wrap(bytes, 0, length));
-      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length);
+      if (spillWindow.remaining() < length) {
+        // A process can have only about 65,000 mappings, so many runs share one.
+        spillWindow =
+            channel.map(
+                FileChannel.MapMode.READ_ONLY, spilledBytes, Math.max(length, MAPPING_BYTES));
+      }
+      RangeSink.of(channel).write(spilledBytes, ByteBuffer.wrap(run.bytes(), 0, length));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    runs.add(
+        new StoredRun(
+            spillWindow.slice(spillWindow.position(), length), run.offsets(), run.rowCounts()));
+    spillWindow.position(spillWindow.position() + length);
+    spilledBytes += length;
   }
 
   private Path createFile() throws IOException {
