@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.messages;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,9 @@ public record Assignment(
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUrgent) {
   /** How the attempt runs. */
   public enum Kind {
+    /** A coordinator of release 0.1.0 also sends this as ISOLATED. */
+    @JsonAlias("ISOLATED")
     REGULAR,
-    /** Runs in a child process, because the batch may have crashed a worker. */
-    ISOLATED,
     /** Writes the lost exchange data of a staged batch again (rule 16). */
     RECOVERY,
     /** Injected: one of two attempts of a batch, which is not cancelled when it loses. */

@@ -11,14 +11,10 @@ final class FailureTracker {
   /** The failures of one batch that fail its job. */
   static final int FAILURE_LIMIT = 4;
 
-  /** The crash score from which a batch runs in a child process. */
-  static final int ISOLATION_SCORE = 2;
-
   private static final long INITIAL_BACKOFF_NANOS = 10_000_000;
   private static final int MAXIMUM_BACKOFF_EXPONENT = 10;
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Set<String>> failedWorkerNames = new HashMap<>();
-  private final Map<Integer, Integer> crashScores = new HashMap<>();
 
   /** The workers whose latest attempt failed. */
   private final Map<WorkerSession, Backoff> backoffs = new HashMap<>();
@@ -53,19 +49,11 @@ final class FailureTracker {
     backoffs.put(worker, new Backoff(exponent, nowNanos + (INITIAL_BACKOFF_NANOS << exponent)));
   }
 
-  void addCrashScore(int batchIndex, int score) {
-    crashScores.merge(batchIndex, score, Integer::sum);
-  }
-
-  boolean needsIsolation(int batchIndex) {
-    return crashScores.getOrDefault(batchIndex, 0) >= ISOLATION_SCORE;
-  }
-
   /**
    * Records the success of a batch, and counts a fault for each of {@code workers} that failed it.
    */
   void addBatchSuccess(int batchIndex, Collection<WorkerSession> workers) {
-    crashScores.remove(batchIndex);
+
     Set<String> names = failedWorkerNames.remove(batchIndex);
     if (names != null) {
       workers.stream()

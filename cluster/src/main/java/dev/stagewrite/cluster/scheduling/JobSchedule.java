@@ -162,11 +162,7 @@ public final class JobSchedule {
       return createAssignment(index, Assignment.Kind.RECOVERY, false, 0);
     }
     countReplay(index, cause);
-    return createAssignment(
-        index,
-        failures.needsIsolation(index) ? Assignment.Kind.ISOLATED : Assignment.Kind.REGULAR,
-        true,
-        0);
+    return createAssignment(index, Assignment.Kind.REGULAR, true, 0);
   }
 
   private Assignment createAssignment(

@@ -174,7 +174,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             "worker={} is unresponsive; redelivering attemptCount={}",
             worker.name,
             worker.deliveries.size());
-        abandonDeliveries(worker, FailureTracker.ISOLATION_SCORE - 1, 0);
+        abandonDeliveries(worker);
         worker.isUnresponsive = true;
       }
     }
@@ -284,7 +284,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             worker.name,
             worker.deliveries.size());
       }
-      abandonDeliveries(worker, FailureTracker.ISOLATION_SCORE, 1);
+      abandonDeliveries(worker);
     }
     long nowNanos = nanoClock.getAsLong();
     List.copyOf(worker.deliveries.values())
@@ -293,19 +293,12 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.jobs.forEach(job -> job.failures.forgetWorker(worker));
   }
 
-  /**
-   * Queues the batches of a lost worker, and raises their crash scores. A late report is still
-   * accepted.
-   */
-  private void abandonDeliveries(WorkerSession worker, int computingScore, int otherScore) {
+  /** Queues the batches of a lost worker. A late report is still accepted. */
+  private void abandonDeliveries(WorkerSession worker) {
     counters.incrementCount(EventCounters.Event.LOST_WORKERS);
     for (Delivery delivery : worker.deliveries.values()) {
       JobSchedule job = delivery.job;
-      if (job != null && job.isMissing(delivery.assignment.batchIndex())) {
-        job.failures.addCrashScore(
-            delivery.assignment.batchIndex(),
-            worker.isComputing(delivery) ? computingScore : otherScore);
-      }
+
       if (job != null) {
         job.removeAttempt(delivery);
       }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /** Duplicates the attempts that would delay the end of a query stage. */
 final class Speculator {
@@ -22,7 +21,6 @@ final class Speculator {
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int SCANNED_BATCHES_PER_TICK = 512;
   private static final int REPORTED_STRAGGLER_LIMIT = 20;
-  private static final long PROCESS_START_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Dispatcher dispatcher;
   private final EventCounters counters;
@@ -131,10 +129,9 @@ final class Speculator {
   }
 
   private static boolean isOverdue(Delivery attempt, int attemptCount, long nowNanos) {
-    long allowanceNanos =
-        attempt.assignment.kind() == Assignment.Kind.ISOLATED ? PROCESS_START_NANOS : 0;
+
     return attempt.hasStarted
-        && (double) (nowNanos - attempt.startedAtNanos - allowanceNanos)
+        && (double) (nowNanos - attempt.startedAtNanos)
             > attempt.getStage().timings.getStragglerThresholdNanos(attempt)
                 * attemptCount
                 * attemptCount;

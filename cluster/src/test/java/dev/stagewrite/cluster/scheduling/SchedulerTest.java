@@ -261,13 +261,11 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   @Test
-  void isolatesBatchAfterOneCrashAndNeverFailsJobForWorkerDeaths() {
+  void neverFailsJobForWorkerDeaths() {
     addJob(1);
     for (int deathCount = 0; deathCount < 10; deathCount++) {
       FakeWorker worker = new FakeWorker(1);
-      assertThat(worker.held)
-          .extracting(Assignment::kind)
-          .containsExactly(deathCount == 0 ? Assignment.Kind.REGULAR : Assignment.Kind.ISOLATED);
+      assertThat(worker.getIndexes()).containsExactly(0);
       worker.connection.closeConnection();
     }
     assertThat(jobFailures).isEmpty();
