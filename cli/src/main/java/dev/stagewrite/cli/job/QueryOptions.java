@@ -2,6 +2,7 @@ package dev.stagewrite.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.cli.common.ParameterOption;
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.StagewriteException;
@@ -10,6 +11,7 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.input.csv.CsvOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -139,6 +141,15 @@ public final class QueryOptions {
           "An Iceberg table property that the commit sets; an empty value removes it. Repeatable.")
   private Map<String, String> properties = new LinkedHashMap<>();
 
+  @Option(
+      names = "--csv-option",
+      paramLabel = "INPUT.KEY=VALUE",
+      description =
+          "How to read a CSV input: header, null, type.COLUMN, decimal, date-order or escape. Repeatable.")
+  private List<String> csvOptions = new ArrayList<>();
+
+  @Mixin private ParameterOption parameters;
+
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
     String sqlText = readSql();
@@ -164,6 +175,8 @@ public final class QueryOptions {
         .withTimeZone(timeZone)
         .withSortBy(sortBy.isEmpty() ? null : String.join(",", sortBy))
         .withChecks(checks)
+        .withCsvOptions(CsvOptions.groupByInput(csvOptions, locations.keySet()))
+        .withParameters(parameters.getValues())
         .withProperties(properties)
         .withTargetFileSizeBytes(
             targetFileSize == null
@@ -210,6 +223,8 @@ public final class QueryOptions {
         || !keys.isEmpty()
         || getMode().isRewrite()
         || !checks.isEmpty()
+        || !csvOptions.isEmpty()
+        || !parameters.getValues().isEmpty()
         || !sortBy.isEmpty()
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);
   }

@@ -72,7 +72,8 @@ public record SelectStatement(String sql, boolean hasCollation, boolean hasFrame
     switch (type) {
       case "VALUE_PARAMETER" ->
           throw StagewriteException.ofInvalidInput(
-              "The SQL may not have parameters, but it has $%s", node.path("identifier").asText());
+              "The parameter $%s has no value; pass --parameter %1$s=VALUE",
+              node.path("identifier").asText());
       case "TABLE_FUNCTION" ->
           FunctionRules.checkTableFunction(getFunctionName(node.path("function")));
       default -> FunctionRules.checkScalarFunction(getFunctionName(node));

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.guard;
 
 import static dev.stagewrite.query.guard.SyntaxTrees.countColumns;
+import static dev.stagewrite.query.guard.SyntaxTrees.getColumnName;
 import static dev.stagewrite.query.guard.SyntaxTrees.hasType;
 import static dev.stagewrite.query.guard.SyntaxTrees.isCall;
 import static dev.stagewrite.query.guard.SyntaxTrees.listNodes;
@@ -174,11 +175,5 @@ final class QueryGuards {
   private static boolean refersToAlias(JsonNode expression, JsonNode item) {
     return expression.path("column_names").size() == 1
         && getColumnName(expression).equalsIgnoreCase(item.path("alias").asText());
-  }
-
-  /** Returns the unqualified name of a column reference; empty for other nodes. */
-  private static String getColumnName(JsonNode node) {
-    JsonNode names = node.path("column_names");
-    return names.path(names.size() - 1).asText();
   }
 }

@@ -108,6 +108,12 @@ final class SyntaxTrees {
         .toList();
   }
 
+  /** Returns the unqualified name of a column reference; empty for other nodes. */
+  static String getColumnName(JsonNode node) {
+    JsonNode names = node.path("column_names");
+    return names.path(names.size() - 1).asText();
+  }
+
   /** Returns the number of distinct column references in an expression. */
   static long countColumns(JsonNode expression) {
     return expression.findValues("column_names").stream().distinct().count();

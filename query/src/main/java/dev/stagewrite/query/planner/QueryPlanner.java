@@ -16,6 +16,7 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
 import dev.stagewrite.query.analysis.BoundQuery;
+import dev.stagewrite.query.analysis.ParameterBinder;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.correction.BaseVersion;
 import dev.stagewrite.query.correction.CorrectionPlanner;
@@ -120,16 +121,18 @@ public final class QueryPlanner {
     return engineCache.useEngine(
         session,
         viewNames,
-        engine ->
-            request.mode().isRewrite()
-                ? CorrectionPlanner.defineJob(
-                    Table.at(environment, request.table()),
-                    engine,
-                    request,
-                    head,
-                    (query, queryHead, otherSources) ->
-                        defineJob(query, queryHead, session, engine, otherSources))
-                : defineJob(request, head, session, engine, Map.of()));
+        engine -> {
+          QueryRequest bound = ParameterBinder.bindParameters(engine, request);
+          return request.mode().isRewrite()
+              ? CorrectionPlanner.defineJob(
+                  Table.at(environment, request.table()),
+                  engine,
+                  bound,
+                  head,
+                  (query, queryHead, otherSources) ->
+                      defineJob(query, queryHead, session, engine, otherSources))
+              : defineJob(bound, head, session, engine, Map.of());
+        });
   }
 
   private JobDefinition defineJob(
@@ -143,7 +146,10 @@ public final class QueryPlanner {
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     InputResolver resolver =
         new InputResolver(
-            environment, engine, Map.of(), new ReadOptions(keepsNanoseconds, column -> false));
+            environment,
+            engine,
+            request.csvOptions(),
+            new ReadOptions(keepsNanoseconds, column -> false));
     Map<String, InputSource> sources = resolver.openInputs(request.inputs());
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.UtcRewriter;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
@@ -124,14 +125,8 @@ final class StageGraphBuilder {
   private String bindSources(Subplan subplan, String sql) {
     StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
     for (Source source : subplan.sources()) {
-      Stream<ExchangeColumn> columns =
-          source instanceof Source.InputScan scan
-              ? scan.input().columns().stream()
-                  .filter(column -> scan.columns().contains(column.name()))
-                  .map(ExchangeColumn::of)
-              : getSink((Source.StageResult) source).columns().stream();
       definitions.add(
-          columns
+          streamColumns(source)
               .map(
                   column -> ", " + column.typedNull() + " AS " + Sql.quoteIdentifier(column.name()))
               .collect(
@@ -139,6 +134,28 @@ final class StageGraphBuilder {
                       "", source.viewName() + " AS (SELECT 1 AS " + source.viewName(), ")")));
     }
     return definitions + "FROM (" + sql + ")";
+  }
+
+  private Stream<ExchangeColumn> streamColumns(Source source) {
+    return source instanceof Source.InputScan scan
+        ? scan.input().columns().stream()
+            .filter(column -> scan.columns().contains(column.name()))
+            .map(ExchangeColumn::of)
+        : getSink((Source.StageResult) source).columns().stream();
+  }
+
+  private String rewriteForUtc(Subplan subplan, String sql) {
+    return UtcRewriter.rewriteSql(
+        context.engine(),
+        sql,
+        subplan.sources().stream()
+            .flatMap(this::streamColumns)
+            .map(
+                column ->
+                    new Column(
+                        column.name(),
+                        column.typedNull().replaceFirst("^CAST\\(NULL AS (.*)\\)$", "$1")))
+            .toList());
   }
 
   private ExchangeSink getSink(Source.StageResult source) {
@@ -176,7 +193,7 @@ final class StageGraphBuilder {
     batches.add(stageBatches);
     stages.add(
         new StagePlan(
-            sql,
+            rewriteForUtc(subplan, sql),
             StageDescriptions.describeStage(subplan),
             subplan.sources().stream()
                 .map(source -> toStageSource(source, enumCandidates))
@@ -186,7 +203,10 @@ final class StageGraphBuilder {
             (long) subplan.estimateOutputBytes(),
             findReproducibility(subplan.root(), sink, unreducedSql != null),
             operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
-            StageHints.of(listDisabledOptimizers(operators), subplan.joinOptions(), unreducedSql)));
+            StageHints.of(
+                listDisabledOptimizers(operators),
+                subplan.joinOptions(),
+                unreducedSql == null ? null : rewriteForUtc(subplan, unreducedSql))));
   }
 
   /** Equal values can hash differently if their types differ or vary by row. */

@@ -1,8 +1,13 @@
 package dev.stagewrite.query.input.csv;
 
 import dev.stagewrite.core.StagewriteException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -25,6 +30,27 @@ public record CsvOptions(String inputName, List<String> options) {
             option, inputName);
       }
     }
+  }
+
+  /** Groups arguments of the form {@code INPUT.KEY=VALUE} by input, and removes that prefix. */
+  public static Map<String, List<String>> groupByInput(
+      List<String> arguments, Set<String> inputNames) {
+    Map<String, List<String>> groups = new TreeMap<>();
+    for (String argument : arguments) {
+      String name =
+          inputNames.stream()
+              .filter(candidate -> argument.startsWith(candidate + "."))
+              .max(Comparator.comparingInt(String::length))
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "CSV option '%s' is invalid: expected INPUT.KEY=VALUE with one of the inputs %s",
+                          argument, inputNames));
+      groups
+          .computeIfAbsent(name, unused -> new ArrayList<>())
+          .add(argument.substring(name.length() + 1));
+    }
+    return groups;
   }
 
   /** Returns what follows {@code prefix} in each option that starts with it. */
