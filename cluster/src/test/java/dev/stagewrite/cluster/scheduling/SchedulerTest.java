@@ -142,6 +142,23 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   @Test
+  void duplicatesHungUploadOfJobThatHoldsNoSlot() {
+    FakeWorker hung = new FakeWorker(1);
+    FakeWorker healthy = new FakeWorker(1);
+    addJob(2);
+    advanceClock(1000);
+    hung.sendEvents(
+        List.of(
+            new WorkerMessage.Computed(hung.held.get(0).id(), 160_000_000, 1_000_000_000, 0, 0)),
+        List.of());
+    healthy.stageOldest(1000);
+
+    advanceClock(2000);
+
+    assertThat(healthy.getIndexes()).containsExactly(0);
+  }
+
+  @Test
   void failsJobAtFirstDataError() {
     FakeWorker worker = new FakeWorker(1);
     addJob(1);
