@@ -64,7 +64,15 @@ final class GraphPlanner {
             convertFailure(
                 () -> new StageGraphBuilder(context).buildGraph(chosen, relation, columns));
         ResultRows rows =
-            new ResultRows(columns, sql, relation.mapOperator(unused -> chosen.root()));
+            new ResultRows(
+                columns,
+                sql,
+                new Relation(
+                    chosen.root(),
+                    relation.columns(),
+                    relation.order().isEmpty() || hasFinalOrder(sql)
+                        ? relation.order()
+                        : List.of()));
         return new LayoutPlanner(context, settings.sizing(), layout, graph, rows)
             .planLayout(isAdaptive);
       }
@@ -75,6 +83,18 @@ final class GraphPlanner {
     ResultRows rows = new ResultRows(context.engine().describeQuery(sql), sql, null);
     return new LayoutPlanner(context, settings.sizing(), layout, planUndivided(reason), rows)
         .planLayout(isAdaptive);
+  }
+
+  /**
+   * A relation also keeps the order of a subquery, which the user did not ask the files to have.
+   */
+  private boolean hasFinalOrder(String sql) {
+    return context
+        .factory()
+        .parseQuery(sql)
+        .path("modifiers")
+        .valueStream()
+        .anyMatch(modifier -> modifier.has("orders"));
   }
 
   /** The query has been bound, so a failure of {@code step} is a limit of DuckDB's SQL export. */

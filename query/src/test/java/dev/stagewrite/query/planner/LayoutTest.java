@@ -73,6 +73,7 @@ class LayoutTest {
           """
       FROM e | day(t) | 1
       FROM e | hour(t) | 1
+      FROM (FROM e ORDER BY k) | day(t) | 1
       FROM e | part | 1
       SELECT v, strftime(t, '%Y-%m-%d') AS p FROM e | p | 1
       SELECT v, t::DATE AS p, 'fixed' AS q FROM e | p,q | 1
