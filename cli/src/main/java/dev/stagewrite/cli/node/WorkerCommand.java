@@ -1,5 +1,8 @@
 package dev.stagewrite.cli.node;
 
+import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.cluster.exchange.ExchangeServer;
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.ServerSettings;
@@ -32,6 +35,7 @@ import picocli.CommandLine.Option;
     })
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin private ListenOptions listen;
+@Mixin private ExchangeOptions exchangeOptions;
 
   @Option(
       names = "--port",
@@ -83,10 +87,11 @@ public final class WorkerCommand implements Callable<Integer> {
         slotMemory == null
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
-    Worker worker =
-        isInProcess
-            ? new Worker(Environment.fromVariables(System.getenv()), settings)
-            : new Worker(settings);
+    Environment environment = Environment.fromVariables(System.getenv());
+ExchangeMode mode = exchangeOptions.chooseMode(serverSettings, access);
+ExchangeServer exchangeServer = new ExchangeServer(environment, listen.toSettings(exchangeOptions.getPort()), exchangeOptions.chooseHost(serverSettings, access), directory);
+ExchangeSettings exchange = exchangeServer.toSettings(mode);
+Worker worker = isInProcess ? new Worker(environment.withExchange(ExchangeServer.createStorage(exchange, System.getenv())), settings) : new Worker(settings, exchange);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(
@@ -98,7 +103,7 @@ public final class WorkerCommand implements Callable<Integer> {
         () -> {
           worker.drainAttempts(timeout);
           server.close();
-          worker.close();
+          worker.close(); exchangeServer.close();
         });
     return 0;
   }

@@ -1,5 +1,8 @@
 package dev.stagewrite.cluster.exchange;
 
+import java.util.Map;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.http.HttpListener;
@@ -77,7 +80,13 @@ public final class ExchangeServer implements AutoCloseable {
     return new ExchangeSettings(mode, directory.root().toString(), address);
   }
 
-  private int bindPort() {
+  /** Returns the storage of one of a worker's processes, with the credentials in {@code variables}. */
+public static ExchangeStorage createStorage(ExchangeSettings settings, Map<String, String> variables) {
+ ClusterAccess access = ClusterAccess.fromVariables(variables).orElseThrow();
+ return ExchangeStorage.ofWorker(settings, access.token(), access.trustedCertificates());
+}
+
+private int bindPort() {
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)

@@ -1,5 +1,10 @@
 package dev.stagewrite.cluster.worker;
 
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import dev.stagewrite.cluster.exchange.ExchangeServer;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.process.ParentConnection;
@@ -17,15 +22,15 @@ final class EngineProcess {
 
   private EngineProcess() {}
 
-  static List<String> toArguments(WorkerSettings settings) {
+  static List<String> toArguments(WorkerSettings settings, @Nullable ExchangeSettings exchange) {
     return List.of(
         settings.name(),
         String.valueOf(settings.slotCount()),
-        String.valueOf(settings.slotMemoryBytes()));
+        String.valueOf(settings.slotMemoryBytes()), exchange == null ? "" : Json.MAPPER.valueToTree(exchange).toString());
   }
 
   /** Takes the scratch directory, then the result of {@link #toArguments}. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     NativeLibraries.startLoading();
     WorkerSettings settings =
         new WorkerSettings(
@@ -33,9 +38,9 @@ final class EngineProcess {
             Integer.parseInt(arguments[2]),
             Path.of(arguments[0]),
             Long.parseLong(arguments[3]));
-    LocalExecutor executor =
-        new LocalExecutor(
-            Environment.fromVariables(System.getenv()), settings, ParentConnection::sendMessage);
+    Environment environment = Environment.fromVariables(System.getenv());
+if (!arguments[4].isEmpty()) { environment = environment.withExchange(ExchangeServer.createStorage(Json.MAPPER.readValue(arguments[4], ExchangeSettings.class), System.getenv())); }
+LocalExecutor executor = new LocalExecutor(environment, settings, ParentConnection::sendMessage);
     ThreadPools.scheduleRepeatedly(
         Executors.newSingleThreadScheduledExecutor(
             Parallelism.createThreadFactory("stagewrite-heartbeat")),

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
@@ -47,7 +49,7 @@ final class ProcessExecutor implements AttemptExecutor {
   /** From this many crashes, an attempt does not run beside another that has as many. */
   private static final int SERIAL_CRASH_COUNT = 2;
 
-  private final WorkerSettings settings;
+  private final WorkerSettings settings; private final @Nullable ExchangeSettings exchange;
   private final Consumer<Event> listener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -95,7 +97,7 @@ final class ProcessExecutor implements AttemptExecutor {
           new ChildProcess(
               List.of(),
               EngineProcess.class,
-              EngineProcess.toArguments(settings),
+              EngineProcess.toArguments(settings, exchange),
               settings.scratchRoot(),
               Event.class,
               event -> {
@@ -115,7 +117,7 @@ final class ProcessExecutor implements AttemptExecutor {
     }
   }
 
-  ProcessExecutor(WorkerSettings settings, Consumer<Event> listener) {
+  ProcessExecutor(WorkerSettings settings, @Nullable ExchangeSettings exchange, Consumer<Event> listener) { this.exchange = exchange;
     this.settings = settings;
     this.listener = listener;
     ThreadPools.scheduleRepeatedly(timer, TICK, this::superviseChildren);

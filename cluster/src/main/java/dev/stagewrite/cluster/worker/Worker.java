@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
@@ -100,8 +101,10 @@ public final class Worker
    * with this process's environment variables.
    */
   public Worker(WorkerSettings settings) {
-    this(settings, ProcessExecutor::new);
-  }
+    this(settings, (ExchangeSettings) null); }
+
+/** As {@link #Worker(WorkerSettings)}. Without {@code exchange}, all exchange data is replicated. */
+public Worker(WorkerSettings settings, @Nullable ExchangeSettings exchange) { this(settings, (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener)); }
 
   private Worker(
       WorkerSettings settings,

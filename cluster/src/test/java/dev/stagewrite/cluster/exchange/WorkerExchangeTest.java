@@ -1,0 +1,136 @@
+package dev.stagewrite.cluster.exchange;
+
+import java.util.function.Function;
+import java.nio.file.Files;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import java.util.ArrayDeque;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.Test;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import java.io.File;
+import org.junit.jupiter.api.io.TempDir;
+import dev.stagewrite.cluster.http.WorkerServer;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterEach;
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.api.InjectedFaults;
+import java.io.IOException;
+import java.util.List;
+import java.util.Deque;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.query.QueryRequest;
+import java.sql.Statement;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.core.table.Environment;
+import java.sql.SQLException;
+import java.util.Set;
+/** Jobs whose exchange data is on the disks of two workers. */
+class WorkerExchangeTest {
+  private static final int FILE_COUNT = 4;
+
+  private final List<ExchangeServer> servers = new ArrayList<>();
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
+  private volatile Runnable beforeSecondStage = () -> {};
+  @TempDir private Path directory;
+  private ClusterFixture cluster;
+
+  @BeforeEach
+  void startCoordinator() {
+    cluster = new ClusterFixture(directory);
+    resources.push(cluster);
+    cluster.startCoordinator("_cluster", (operation, location) -> {
+      if (operation == InterceptingObjectStore.Operation.PUT && location.uri().contains("/stages/1-")) { beforeSecondStage.run(); }
+    });
+  }
+
+  @AfterEach
+  void stopNodes() throws Exception { while (!resources.isEmpty()) { resources.pop().close(); } }
+
+  @Test
+  void exchangeBypassesTheStoreAndIsDeletedAfterTheJob() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    AtomicBoolean usedBothDisks = new AtomicBoolean();
+    beforeSecondStage = () -> usedBothDisks.set(!listDisk(0).isEmpty() && !listDisk(1).isEmpty());
+    runJob();
+    assertThat(usedBothDisks).isTrue();
+    assertThat(storedExchangeObjects).isEmpty();
+    ClusterFixture.waitUntil(() -> listDisk(0).isEmpty() && listDisk(1).isEmpty());
+  }
+
+  @Test
+  void recomputesTheDataOfALostDisk() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    beforeSecondStage = servers.get(0)::close;
+    runJob();
+    assertThat(storedExchangeObjects).isNotEmpty().noneMatch(ExchangeStorage::hasSingleCopy);
+  }
+
+  @Test
+  void workerThatOthersCannotReadTurnsToTheStore() throws Exception {
+    startWorker("another-token");
+    startWorker(ClusterFixture.TOKEN);
+    cluster.createClient().runJob(new JobSubmission(createRequest("first"), false, InjectedFaults.NONE), update -> {});
+    ClusterFixture.waitUntil(() -> listDisk(0).contains("suspended"));
+    storedExchangeObjects.clear();
+    runJob();
+    assertThat(storedExchangeObjects).isNotEmpty().allMatch(ExchangeStorage::hasSingleCopy);
+  }
+
+  private List<String> listDisk(int workerIndex) {
+    return List.of(new File(servers.get(workerIndex).toSettings(ExchangeMode.WORKERS).directory()).list());
+  }
+
+  private void startWorker(String acceptedToken) { String host = "127.0.0.1";
+    Environment environment = Environment.of(new InterceptingObjectStore() {
+      @Override
+      protected <T> T intercept(Operation operation, Location location, Function<ObjectStore, T> request) {
+        if (operation == Operation.PUT && location.uri().matches(".*/_exchange/.*/\\d+-[^/]+")) { storedExchangeObjects.add(location); }
+        return request.apply(cluster.getEnvironment().store());
+      }
+    });
+    ExchangeServer server = new ExchangeServer(environment, new ServerSettings(host, 0, acceptedToken, null, null, null), host, directory);
+    servers.add(server);
+    resources.push(server);
+    Worker worker = new Worker(environment.withExchange(ExchangeStorage.ofWorker(server.toSettings(ExchangeMode.WORKERS), ClusterFixture.TOKEN, null)),
+        new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
+    resources.push(worker);
+    resources.push(new WorkerServer(worker, new ClusterAccess(cluster.getEndpoints(), ClusterFixture.TOKEN, null), new ServerSettings(host, 0, ClusterFixture.TOKEN, null, null, null)));
+    ClusterFixture.waitUntil(() -> worker.getStatus().epoch() > 0);
+  }
+
+  private void runJob() throws Exception {
+    cluster.createClient().runJob(JobSubmission.of(createRequest("job")), update -> {});
+    cluster.assertAllRowsOnce("result", FILE_COUNT * 1000);
+  }
+
+  /** Each id has one row in each file, and appears in the result only if all of them meet. */
+  private QueryRequest createRequest(String jobId) throws IOException, SQLException {
+    Path input = Files.createDirectory(directory.resolve("input-" + jobId));
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = connection.createStatement()) {
+      for (int index = 0; index < FILE_COUNT; index++) {
+        statement.execute("COPY (SELECT range AS id, (hash(range, %d) >> 1)::BIGINT AS amount FROM range(%d) ORDER BY amount) TO '%s/%d.parquet'"
+            .formatted(index, FILE_COUNT * 1000 * ClusterFixture.ROWS_PER_FILE, input, index));
+      }
+    }
+    return QueryRequest.of(jobId, cluster.getWarehouse().resolve("result"),
+            "SELECT id FROM events GROUP BY id HAVING median(amount) > 0 AND count(*) = " + FILE_COUNT, Map.of("events", List.of(Location.of(input))))
+        .withBatchSizeBytes(300_000L);
+  }
+}
