@@ -44,6 +44,10 @@ public final class JavaProcesses {
         .environment()
         .keySet()
         .removeIf(name -> name.startsWith("AWS_") || name.startsWith("STAGEWRITE_"));
+    String exchangeMode = System.getenv("STAGEWRITE_EXCHANGE");
+    if (exchangeMode != null) {
+      builder.environment().put("STAGEWRITE_EXCHANGE", exchangeMode);
+    }
     builder.environment().putAll(variables);
     // In the environment, because the operating system truncates the command line that identifies a
     // node.

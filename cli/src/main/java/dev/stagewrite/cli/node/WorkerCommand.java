@@ -1,15 +1,16 @@
 package dev.stagewrite.cli.node;
 
-import dev.stagewrite.core.exchange.ExchangeMode;
-import dev.stagewrite.cluster.exchange.ExchangeServer;
-import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.core.exchange.ExchangeSettings;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
     })
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin private ListenOptions listen;
-@Mixin private ExchangeOptions exchangeOptions;
+  @Mixin private ExchangeOptions exchangeOptions;
 
   @Option(
       names = "--port",
@@ -88,10 +89,20 @@ public final class WorkerCommand implements Callable<Integer> {
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
     Environment environment = Environment.fromVariables(System.getenv());
-ExchangeMode mode = exchangeOptions.chooseMode(serverSettings, access);
-ExchangeServer exchangeServer = new ExchangeServer(environment, listen.toSettings(exchangeOptions.getPort()), exchangeOptions.chooseHost(serverSettings, access), directory);
-ExchangeSettings exchange = exchangeServer.toSettings(mode);
-Worker worker = isInProcess ? new Worker(environment.withExchange(ExchangeServer.createStorage(exchange, System.getenv())), settings) : new Worker(settings, exchange);
+    ExchangeMode mode = exchangeOptions.chooseMode(serverSettings, access);
+    ExchangeServer exchangeServer =
+        new ExchangeServer(
+            environment,
+            listen.toSettings(exchangeOptions.getPort()),
+            exchangeOptions.chooseHost(serverSettings, access),
+            directory);
+    ExchangeSettings exchange = exchangeServer.toSettings(mode);
+    Worker worker =
+        isInProcess
+            ? new Worker(
+                environment.withExchange(ExchangeStorage.fromVariables(exchange, System.getenv())),
+                settings)
+            : new Worker(settings, exchange);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(
@@ -103,7 +114,8 @@ Worker worker = isInProcess ? new Worker(environment.withExchange(ExchangeServer
         () -> {
           worker.drainAttempts(timeout);
           server.close();
-          worker.close(); exchangeServer.close();
+          worker.close();
+          exchangeServer.close();
         });
     return 0;
   }

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.exchange.CopyTracker;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.adaptive.StageResolver;
@@ -11,15 +12,18 @@ import java.util.function.IntPredicate;
 final class QueryStageGraph implements JobBackend.StageGraph {
   private final QueryPlan plan;
   private final StageResolver resolver;
+  private final CopyTracker copies;
 
   QueryStageGraph(Job job) {
     this.plan = QueryPlan.of(job);
+    this.copies = new CopyTracker(job);
     this.resolver = new StageResolver(job);
   }
 
   @Override
   public void addFragment(Fragment fragment) {
     resolver.addFragment(fragment);
+    copies.addFragment(fragment);
   }
 
   @Override
@@ -39,7 +43,7 @@ final class QueryStageGraph implements JobBackend.StageGraph {
 
   @Override
   public boolean isReplicated(int stageIndex) {
-    return true;
+    return copies.isReplicated(stageIndex);
   }
 
   @Override

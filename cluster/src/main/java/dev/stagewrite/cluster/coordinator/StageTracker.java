@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.cluster.exchange.ExchangeCleaner;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -156,7 +157,14 @@ final class StageTracker implements JobListener {
 
   /** Deletes the exchange data that no batch needs any more (rule 15). */
   void releaseExchangeData() {
-    releaser.releaseStages(committer::isStageComplete);
+    for (int stageIndex : releaser.releaseStages(committer::isStageComplete)) {
+      // Once all stages are complete, workers wait for the end of the job instead.
+      if (!graph.isReplicated(stageIndex)
+          && !IntStream.range(0, job.getPlan().stages().size())
+              .allMatch(committer::isStageComplete)) {
+        ExchangeCleaner.markReleased(job, stageIndex);
+      }
+    }
   }
 
   /** Deletes the exchange data of the generations that {@code laterState} has replaced. */

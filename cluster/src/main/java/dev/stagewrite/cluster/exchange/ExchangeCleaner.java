@@ -57,7 +57,8 @@ public final class ExchangeCleaner implements AutoCloseable {
   private int suspensionTicks = MINIMUM_SUSPENSION_TICKS;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its failures.
-  ExchangeCleaner(Environment environment, ExchangeDirectory directory, WorkerAddress address) {
+  public ExchangeCleaner(
+      Environment environment, ExchangeDirectory directory, WorkerAddress address) {
     this.environment = environment;
     this.directory = directory;
     this.address = address;

@@ -1,4 +1,4 @@
-/** Serves and deletes the exchange data on a worker's disk. */
+/** Tracks the single copies of exchange data, and deletes those on a worker's disk. */
 @NullMarked
 package dev.stagewrite.cluster.exchange;
 

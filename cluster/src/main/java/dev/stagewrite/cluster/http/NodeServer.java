@@ -12,14 +12,11 @@ import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.core.Deployable;
-import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -33,7 +30,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** The HTTP server of a coordinator or a worker: authentication, TLS, health and metrics. */
@@ -173,40 +169,14 @@ final class NodeServer implements AutoCloseable {
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)
-            .setHttp2ClearTextEnabled(false)
             .setMaxWebSocketMessageSize(WebSocketConnections.MESSAGE_LIMIT_BYTES)
             .setPerMessageWebSocketCompressionSupported(false)
             .setPerFrameWebSocketCompressionSupported(false);
-    if (settings.certificate() != null && settings.privateKey() != null) {
-      options
-          .setSsl(true)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(settings.certificate().toString())
-                  .setKeyPath(settings.privateKey().toString()));
-    }
-    // Vert.x shares one free port between the servers that ask for the same negative port.
-    int requestedPort = settings.port() == 0 ? -1 : settings.port();
-    Supplier<Deployable> listener =
-        () ->
-            context ->
-                vertx
-                    .createHttpServer(options)
-                    .requestHandler(router)
-                    .listen(requestedPort, settings.host())
-                    .onSuccess(server -> port = server.actualPort());
     try {
-      vertx
-          .deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
-    } catch (CompletionException e) {
+      port = HttpListener.bindPort(vertx, settings, options, eventLoopCount, router);
+    } catch (StagewriteException e) {
       close();
-      throw new StagewriteException(
-          ErrorCode.FAILURE,
-          "Cannot listen on " + settings.host() + ":" + settings.port() + ": " + e.getCause(),
-          e);
+      throw e;
     }
   }
 

@@ -1,20 +1,20 @@
 package dev.stagewrite.cluster.worker;
 
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import dev.stagewrite.cluster.exchange.ExchangeServer;
-import dev.stagewrite.core.Json;
-import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.process.ParentConnection;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.exchange.ExchangeSettings;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.NativeLibraries;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of a worker's child process, which runs a {@link LocalExecutor}. */
 final class EngineProcess {
@@ -26,7 +26,8 @@ final class EngineProcess {
     return List.of(
         settings.name(),
         String.valueOf(settings.slotCount()),
-        String.valueOf(settings.slotMemoryBytes()), exchange == null ? "" : Json.MAPPER.valueToTree(exchange).toString());
+        String.valueOf(settings.slotMemoryBytes()),
+        exchange == null ? "" : Json.MAPPER.valueToTree(exchange).toString());
   }
 
   /** Takes the scratch directory, then the result of {@link #toArguments}. */
@@ -39,8 +40,14 @@ final class EngineProcess {
             Path.of(arguments[0]),
             Long.parseLong(arguments[3]));
     Environment environment = Environment.fromVariables(System.getenv());
-if (!arguments[4].isEmpty()) { environment = environment.withExchange(ExchangeServer.createStorage(Json.MAPPER.readValue(arguments[4], ExchangeSettings.class), System.getenv())); }
-LocalExecutor executor = new LocalExecutor(environment, settings, ParentConnection::sendMessage);
+    if (!arguments[4].isEmpty()) {
+      environment =
+          environment.withExchange(
+              ExchangeStorage.fromVariables(
+                  Json.MAPPER.readValue(arguments[4], ExchangeSettings.class), System.getenv()));
+    }
+    LocalExecutor executor =
+        new LocalExecutor(environment, settings, ParentConnection::sendMessage);
     ThreadPools.scheduleRepeatedly(
         Executors.newSingleThreadScheduledExecutor(
             Parallelism.createThreadFactory("stagewrite-heartbeat")),

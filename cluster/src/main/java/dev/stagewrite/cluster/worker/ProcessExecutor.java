@@ -1,7 +1,5 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
-import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
@@ -9,9 +7,11 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.process.ChildProcess;
+import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,7 +49,8 @@ final class ProcessExecutor implements AttemptExecutor {
   /** From this many crashes, an attempt does not run beside another that has as many. */
   private static final int SERIAL_CRASH_COUNT = 2;
 
-  private final WorkerSettings settings; private final @Nullable ExchangeSettings exchange;
+  private final WorkerSettings settings;
+  private final @Nullable ExchangeSettings exchange;
   private final Consumer<Event> listener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -117,7 +118,9 @@ final class ProcessExecutor implements AttemptExecutor {
     }
   }
 
-  ProcessExecutor(WorkerSettings settings, @Nullable ExchangeSettings exchange, Consumer<Event> listener) { this.exchange = exchange;
+  ProcessExecutor(
+      WorkerSettings settings, @Nullable ExchangeSettings exchange, Consumer<Event> listener) {
+    this.exchange = exchange;
     this.settings = settings;
     this.listener = listener;
     ThreadPools.scheduleRepeatedly(timer, TICK, this::superviseChildren);

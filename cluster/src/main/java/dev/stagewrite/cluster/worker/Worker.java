@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
@@ -11,6 +10,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.EngineVersion;
@@ -101,10 +101,15 @@ public final class Worker
    * with this process's environment variables.
    */
   public Worker(WorkerSettings settings) {
-    this(settings, (ExchangeSettings) null); }
+    this(settings, (ExchangeSettings) null);
+  }
 
-/** As {@link #Worker(WorkerSettings)}. Without {@code exchange}, all exchange data is replicated. */
-public Worker(WorkerSettings settings, @Nullable ExchangeSettings exchange) { this(settings, (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener)); }
+  /**
+   * As {@link #Worker(WorkerSettings)}. Without {@code exchange}, all exchange data is replicated.
+   */
+  public Worker(WorkerSettings settings, @Nullable ExchangeSettings exchange) {
+    this(settings, (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener));
+  }
 
   private Worker(
       WorkerSettings settings,

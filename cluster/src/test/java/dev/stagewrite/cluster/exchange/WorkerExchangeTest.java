@@ -1,43 +1,46 @@
 package dev.stagewrite.cluster.exchange;
 
-import java.util.function.Function;
-import java.nio.file.Files;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.cluster.worker.Worker;
-import dev.stagewrite.core.storage.InterceptingObjectStore;
-import dev.stagewrite.cluster.http.ClusterAccess;
-import java.util.ArrayDeque;
-import java.sql.DriverManager;
-import org.junit.jupiter.api.Test;
-import dev.stagewrite.core.exchange.ExchangeStorage;
-import java.io.File;
-import org.junit.jupiter.api.io.TempDir;
-import dev.stagewrite.cluster.http.WorkerServer;
-import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.cluster.http.ServerSettings;
+
 import dev.stagewrite.cluster.api.InjectedFaults;
-import java.io.IOException;
-import java.util.List;
-import java.util.Deque;
 import dev.stagewrite.cluster.api.JobSubmission;
-import dev.stagewrite.query.QueryRequest;
-import java.sql.Statement;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.ExchangeServer;
+import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Jobs whose exchange data is on the disks of two workers. */
 class WorkerExchangeTest {
   private static final int FILE_COUNT = 4;
@@ -53,13 +56,22 @@ class WorkerExchangeTest {
   void startCoordinator() {
     cluster = new ClusterFixture(directory);
     resources.push(cluster);
-    cluster.startCoordinator("_cluster", (operation, location) -> {
-      if (operation == InterceptingObjectStore.Operation.PUT && location.uri().contains("/stages/1-")) { beforeSecondStage.run(); }
-    });
+    cluster.startCoordinator(
+        "_cluster",
+        (operation, location) -> {
+          if (operation == InterceptingObjectStore.Operation.PUT
+              && location.uri().contains("/stages/1-")) {
+            beforeSecondStage.run();
+          }
+        });
   }
 
   @AfterEach
-  void stopNodes() throws Exception { while (!resources.isEmpty()) { resources.pop().close(); } }
+  void stopNodes() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
 
   @Test
   void exchangeBypassesTheStoreAndIsDeletedAfterTheJob() throws Exception {
@@ -86,7 +98,10 @@ class WorkerExchangeTest {
   void workerThatOthersCannotReadTurnsToTheStore() throws Exception {
     startWorker("another-token");
     startWorker(ClusterFixture.TOKEN);
-    cluster.createClient().runJob(new JobSubmission(createRequest("first"), false, InjectedFaults.NONE), update -> {});
+    cluster
+        .createClient()
+        .runJob(
+            new JobSubmission(createRequest("first"), false, InjectedFaults.NONE), update -> {});
     ClusterFixture.waitUntil(() -> listDisk(0).contains("suspended"));
     storedExchangeObjects.clear();
     runJob();
@@ -94,24 +109,46 @@ class WorkerExchangeTest {
   }
 
   private List<String> listDisk(int workerIndex) {
-    return List.of(new File(servers.get(workerIndex).toSettings(ExchangeMode.WORKERS).directory()).list());
+    return List.of(
+        new File(servers.get(workerIndex).toSettings(ExchangeMode.WORKERS).directory()).list());
   }
 
-  private void startWorker(String acceptedToken) { String host = "127.0.0.1";
-    Environment environment = Environment.of(new InterceptingObjectStore() {
-      @Override
-      protected <T> T intercept(Operation operation, Location location, Function<ObjectStore, T> request) {
-        if (operation == Operation.PUT && location.uri().matches(".*/_exchange/.*/\\d+-[^/]+")) { storedExchangeObjects.add(location); }
-        return request.apply(cluster.getEnvironment().store());
-      }
-    });
-    ExchangeServer server = new ExchangeServer(environment, new ServerSettings(host, 0, acceptedToken, null, null, null), host, directory);
+  private void startWorker(String acceptedToken) {
+    String host = "127.0.0.1";
+    Environment environment =
+        Environment.of(
+            new InterceptingObjectStore() {
+              @Override
+              protected <T> T intercept(
+                  Operation operation, Location location, Function<ObjectStore, T> request) {
+                if (operation == Operation.PUT
+                    && location.uri().matches(".*/_exchange/.*/\\d+-[^/]+")) {
+                  storedExchangeObjects.add(location);
+                }
+                return request.apply(cluster.getEnvironment().store());
+              }
+            });
+    ExchangeServer server =
+        new ExchangeServer(
+            environment,
+            new ServerSettings(host, 0, acceptedToken, null, null, null),
+            host,
+            directory);
     servers.add(server);
     resources.push(server);
-    Worker worker = new Worker(environment.withExchange(ExchangeStorage.ofWorker(server.toSettings(ExchangeMode.WORKERS), ClusterFixture.TOKEN, null)),
-        new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
+    Worker worker =
+        new Worker(
+            environment.withExchange(
+                ExchangeStorage.fromVariables(
+                    server.toSettings(ExchangeMode.WORKERS),
+                    Map.of("STAGEWRITE_TOKEN", ClusterFixture.TOKEN))),
+            new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
-    resources.push(new WorkerServer(worker, new ClusterAccess(cluster.getEndpoints(), ClusterFixture.TOKEN, null), new ServerSettings(host, 0, ClusterFixture.TOKEN, null, null, null)));
+    resources.push(
+        new WorkerServer(
+            worker,
+            new ClusterAccess(cluster.getEndpoints(), ClusterFixture.TOKEN, null),
+            new ServerSettings(host, 0, ClusterFixture.TOKEN, null, null, null)));
     ClusterFixture.waitUntil(() -> worker.getStatus().epoch() > 0);
   }
 
@@ -123,14 +160,20 @@ class WorkerExchangeTest {
   /** Each id has one row in each file, and appears in the result only if all of them meet. */
   private QueryRequest createRequest(String jobId) throws IOException, SQLException {
     Path input = Files.createDirectory(directory.resolve("input-" + jobId));
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = connection.createStatement()) {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
       for (int index = 0; index < FILE_COUNT; index++) {
-        statement.execute("COPY (SELECT range AS id, (hash(range, %d) >> 1)::BIGINT AS amount FROM range(%d) ORDER BY amount) TO '%s/%d.parquet'"
-            .formatted(index, FILE_COUNT * 1000 * ClusterFixture.ROWS_PER_FILE, input, index));
+        statement.execute(
+            "COPY (SELECT range AS id, (hash(range, %d) >> 1)::BIGINT AS amount FROM range(%d) ORDER BY amount) TO '%s/%d.parquet'"
+                .formatted(index, FILE_COUNT * 1000 * ClusterFixture.ROWS_PER_FILE, input, index));
       }
     }
-    return QueryRequest.of(jobId, cluster.getWarehouse().resolve("result"),
-            "SELECT id FROM events GROUP BY id HAVING median(amount) > 0 AND count(*) = " + FILE_COUNT, Map.of("events", List.of(Location.of(input))))
+    return QueryRequest.of(
+            jobId,
+            cluster.getWarehouse().resolve("result"),
+            "SELECT id FROM events GROUP BY id HAVING median(amount) > 0 AND count(*) = "
+                + FILE_COUNT,
+            Map.of("events", List.of(Location.of(input))))
         .withBatchSizeBytes(300_000L);
   }
 }

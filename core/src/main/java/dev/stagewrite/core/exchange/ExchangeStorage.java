@@ -1,5 +1,7 @@
 package dev.stagewrite.core.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -12,6 +14,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +44,12 @@ public final class ExchangeStorage {
     this.worker = worker;
   }
 
-  /**
-   * Returns the storage of a process of a worker.
-   *
-   * @param token the credential that all workers share
-   * @param trustedCertificates a PEM file; null for the JVM's authorities
-   */
-  public static ExchangeStorage ofWorker(
-      ExchangeSettings settings, String token, @Nullable Path trustedCertificates) {
+  /** Returns the storage of a process of a worker, whose credentials are in {@code variables}. */
+  public static ExchangeStorage fromVariables(
+      ExchangeSettings settings, Map<String, String> variables) {
+    String token = requireNonNull(variables.get("STAGEWRITE_TOKEN"), "STAGEWRITE_TOKEN is not set");
+    String authorities = variables.getOrDefault("STAGEWRITE_TLS_CA", "");
+    Path trustedCertificates = authorities.isEmpty() ? null : Path.of(authorities);
     return new ExchangeStorage(
         new Worker(
             settings,

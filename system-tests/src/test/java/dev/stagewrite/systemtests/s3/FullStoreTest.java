@@ -1,28 +1,30 @@
 package dev.stagewrite.systemtests.s3;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.stagewrite.core.job.JobDefinition;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.maintenance.VersionManager;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.store.disk.StorageSettings;
-import java.util.Map;
-import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.job.JobState;
+
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
-import org.junit.jupiter.api.io.TempDir;
-import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.WriteMode;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.stagewrite.core.maintenance.GarbageCollector;
-import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.store.disk.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
-import dev.stagewrite.core.job.SchemaAssigner;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The commands that free space, against a store that is below its reserve. */
 class FullStoreTest {
   @Test
@@ -34,24 +36,47 @@ class FullStoreTest {
       stageJob(table, "open");
     }
     StorageSettings base = StorageSettings.DEFAULT;
-    StorageSettings full = new StorageSettings(base.snapshotIntervalBytes(), base.retainedEntryCount(), base.deletionDelay(), base.scanInterval(), base.scrubInterval(), Long.MAX_VALUE);
+    StorageSettings full =
+        new StorageSettings(
+            base.snapshotIntervalBytes(),
+            base.retainedEntryCount(),
+            base.deletionDelay(),
+            base.scanInterval(),
+            base.scrubInterval(),
+            Long.MAX_VALUE);
     try (InProcessStore store = new InProcessStore(directory, full)) {
       Table table = openTable(store);
-      assertThatThrownBy(() -> stageJob(table, "refused")).hasMessageContaining("InsufficientStorage");
-      assertThat(new JobStateMachine(table, "open").abortJob("the store is full").status()).isEqualTo(JobState.Status.ABORTED);
-      assertThat(new VersionManager(table).expireVersions(Duration.ZERO, 1, false).retainedVersions()).containsExactly(2L);
+      assertThatThrownBy(() -> stageJob(table, "refused"))
+          .hasMessageContaining("InsufficientStorage");
+      assertThat(new JobStateMachine(table, "open").abortJob("the store is full").status())
+          .isEqualTo(JobState.Status.ABORTED);
+      assertThat(
+              new VersionManager(table).expireVersions(Duration.ZERO, 1, false).retainedVersions())
+          .containsExactly(2L);
       assertThat(new GarbageCollector(table).collectTable(false).deletedObjectCount()).isPositive();
     }
   }
 
   private static Table openTable(InProcessStore store) {
-    Map<String, String> variables = InProcessStore.addCredentials(Map.of("STAGEWRITE_S3_ENDPOINTS", store.openPort(Map.of()).endpoint().toString()));
+    Map<String, String> variables =
+        InProcessStore.addCredentials(
+            Map.of("STAGEWRITE_S3_ENDPOINTS", store.openPort(Map.of()).endpoint().toString()));
     return Table.at(Environment.fromVariables(variables), Location.of("warehouse", "table"));
   }
 
   private static Job stageJob(Table table, String jobId) {
-    Job job = new JobOpener(table, TestTable.RANGE_SIZE, Duration.ofDays(1)).openJob(jobId, Map.of(),
-        head -> JobDefinition.of(WriteMode.OVERWRITE, SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), WriteMode.OVERWRITE, head), 1)).job();
+    Job job =
+        new JobOpener(table, TestTable.RANGE_SIZE, Duration.ofDays(1))
+            .openJob(
+                jobId,
+                Map.of(),
+                head ->
+                    JobDefinition.of(
+                        WriteMode.OVERWRITE,
+                        SchemaAssigner.assignDefinition(
+                            TestTable.SCHEMA, List.of(), WriteMode.OVERWRITE, head),
+                        1))
+            .job();
     TestTable.stageBatch(job, 0, "row");
     return job;
   }

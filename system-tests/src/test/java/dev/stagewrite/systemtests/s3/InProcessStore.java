@@ -62,16 +62,19 @@ final class InProcessStore implements AutoCloseable {
     }
   }
 
-  InProcessStore(Path directory) throws Exception { this(directory, StorageSettings.DEFAULT); }
+  InProcessStore(Path directory) throws Exception {
+    this(directory, StorageSettings.DEFAULT);
+  }
 
-InProcessStore(Path directory, StorageSettings settings) throws Exception {
+  InProcessStore(Path directory, StorageSettings settings) throws Exception {
     backend =
         new ReplicatedStore(
             vertx,
             directory,
             "127.0.0.1",
             Topology.SINGLE_NODE,
-            new PeerSecurity("secret", null, null), settings);
+            new PeerSecurity("secret", null, null),
+            settings);
     while (!backend.getHealth().ready()) {
       Thread.sleep(10);
     }

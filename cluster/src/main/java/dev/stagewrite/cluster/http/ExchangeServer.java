@@ -1,12 +1,8 @@
-package dev.stagewrite.cluster.exchange;
+package dev.stagewrite.cluster.http;
 
-import java.util.Map;
-import dev.stagewrite.cluster.http.ClusterAccess;
-import dev.stagewrite.core.exchange.ExchangeStorage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.cluster.http.HttpListener;
-import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.exchange.ExchangeCleaner;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
@@ -23,8 +19,10 @@ import io.vertx.core.http.HttpServerResponse;
 import java.io.File;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Owns a worker's exchange directory and serves ranges of its files to other workers. It has its
@@ -80,13 +78,7 @@ public final class ExchangeServer implements AutoCloseable {
     return new ExchangeSettings(mode, directory.root().toString(), address);
   }
 
-  /** Returns the storage of one of a worker's processes, with the credentials in {@code variables}. */
-public static ExchangeStorage createStorage(ExchangeSettings settings, Map<String, String> variables) {
- ClusterAccess access = ClusterAccess.fromVariables(variables).orElseThrow();
- return ExchangeStorage.ofWorker(settings, access.token(), access.trustedCertificates());
-}
-
-private int bindPort() {
+  private int bindPort() {
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)
@@ -99,9 +91,7 @@ private int bindPort() {
     Matcher range = RANGE.matcher(String.valueOf(request.getHeader("Range")));
     File file = directory.resolveFile(path).map(Path::toFile).orElse(null);
     HttpServerResponse response = request.response();
-    if (!MessageDigest.isEqual(
-        ExchangeSignature.signPath(settings.token(), path).getBytes(UTF_8),
-        String.valueOf(request.getHeader("Authorization")).getBytes(UTF_8))) {
+    if (!isAuthorized(path, String.valueOf(request.getHeader("Authorization")))) {
       response.setStatusCode(403).end();
     } else if (file == null || !range.matches()) {
       response.setStatusCode(400).end();
@@ -118,6 +108,16 @@ private int bindPort() {
             .onFailure(failure -> request.connection().close());
       }
     }
+  }
+
+  private boolean isAuthorized(String path, String authorization) {
+    return Stream.of(settings.token(), settings.secondaryToken())
+        .filter(Objects::nonNull)
+        .anyMatch(
+            token ->
+                MessageDigest.isEqual(
+                    ExchangeSignature.signPath(token, path).getBytes(UTF_8),
+                    authorization.getBytes(UTF_8)));
   }
 
   @Override
