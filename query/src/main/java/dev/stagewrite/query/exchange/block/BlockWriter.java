@@ -3,6 +3,7 @@ package dev.stagewrite.query.exchange.block;
 import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.output.ResultStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -28,6 +29,8 @@ public final class BlockWriter implements AutoCloseable {
   /** Long values are appended and encoded in parts of about this size. */
   private static final long SLICE_BYTES = 4 << 20;
 
+  private static final int GROUP_COUNT = 256;
+
   private final RowType rowType;
   private final List<ColumnBuffer> columns;
   private final int partitionCount;
@@ -40,7 +43,11 @@ public final class BlockWriter implements AutoCloseable {
   private final long[] keyHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private int[] partitions = new int[0];
   private int[] sortedRows = new int[0];
-  private long[] rowHashes = new long[0];
+  private final int[] selectedPartitions = new int[MAXIMUM_BLOCK_ROW_COUNT];
+  private final int[] groupedRows = new int[MAXIMUM_BLOCK_ROW_COUNT];
+  private final int[] groupOffsets = new int[GROUP_COUNT + 1];
+  private final int groupShift;
+  private final long[] rowHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private KeyReader keyReader = KeyReader.HASHES;
   private int bufferedCount;
   private long rowCount;
@@ -87,6 +94,8 @@ public final class BlockWriter implements AutoCloseable {
     this.bufferLimitBytes = bufferLimitBytes;
     this.isDigestOrdered = isDigestOrdered;
     this.consumer = consumer;
+    this.groupShift =
+        Integer.SIZE - Integer.numberOfLeadingZeros((partitionCount - 1) / GROUP_COUNT);
   }
 
   public void setKeyReader(KeyReader reader) {
@@ -142,17 +151,19 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   private void appendSelectedRows(int count) {
-    partitions = ColumnBuffer.ensureCapacity(partitions, bufferedCount + count);
-    for (int index = 0; index < count; index++) {
-      partitions[bufferedCount + index] =
-          (int) (((keyHashes[selectedRows[index]] >>> 32) * partitionCount) >>> 32);
-    }
-    bufferedCount += count;
-    long bufferedBytes = 16L * bufferedCount;
+    sortSelectedRows(count);
+    long bufferedBytes = 2L * Integer.BYTES * (bufferedCount + count);
     for (ColumnBuffer column : columns) {
-      column.appendRows(selectedRows, count, false);
+      column.appendRows(groupedRows, count, false);
+      column.hashRows(rowHashes, bufferedCount);
       bufferedBytes += column.getSizeBytes();
     }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += rowHashes[index];
+    }
+    digest += sum;
+    bufferedCount += count;
     if (bufferedBytes >= bufferLimitBytes
         || bufferedCount >= Math.max(MINIMUM_RUN_ROW_COUNT, PARTITION_ROW_COUNT * partitionCount)) {
       flushRun();
@@ -163,7 +174,7 @@ public final class BlockWriter implements AutoCloseable {
     if (bufferedCount == 0) {
       return;
     }
-    updateDigest();
+
     int[] rowCounts = sortRows();
     int[] offsets = new int[partitionCount + 1];
     output.setSize(0);
@@ -185,17 +196,28 @@ public final class BlockWriter implements AutoCloseable {
     bufferedCount = 0;
   }
 
-  private void updateDigest() {
-    rowHashes = ColumnBuffer.ensureCapacity(rowHashes, bufferedCount);
-    for (int row = 0; row < bufferedCount; row++) {
-      rowHashes[row] = isDigestOrdered ? ColumnBuffer.combineHash(0, rowCount + row) : 0;
+  /**
+   * Groups the selected rows by ranges of partitions, while they are in the CPU cache. Encoding a
+   * partition then reads whole cache lines of the buffers.
+   */
+  private void sortSelectedRows(int count) {
+    Arrays.fill(groupOffsets, 0);
+    for (int index = 0; index < count; index++) {
+      int partition = (int) (((keyHashes[selectedRows[index]] >>> 32) * partitionCount) >>> 32);
+      selectedPartitions[index] = partition;
+      groupOffsets[(partition >>> groupShift) + 1]++;
     }
-    columns.forEach(column -> column.hashRows(rowHashes));
-    long sum = 0;
-    for (int row = 0; row < bufferedCount; row++) {
-      sum += rowHashes[row];
+    for (int group = 1; group < GROUP_COUNT; group++) {
+      groupOffsets[group] += groupOffsets[group - 1];
     }
-    digest += sum;
+    partitions = ColumnBuffer.ensureCapacity(partitions, bufferedCount + count);
+    for (int index = 0; index < count; index++) {
+      int position = groupOffsets[selectedPartitions[index] >>> groupShift]++;
+      groupedRows[position] = selectedRows[index];
+      partitions[bufferedCount + position] = selectedPartitions[index];
+      rowHashes[position] =
+          isDigestOrdered ? ColumnBuffer.combineHash(0, rowCount + bufferedCount + index) : 0;
+    }
   }
 
   /**

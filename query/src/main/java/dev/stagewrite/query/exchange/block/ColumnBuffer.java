@@ -44,13 +44,10 @@ abstract class ColumnBuffer {
     return count;
   }
 
-  final boolean isNull(int row) {
-    return hasNulls && ((nullBits[row >>> 6] >>> row) & 1) != 0;
-  }
-
-  final boolean isValidInVector(int row) {
+  /** Returns -1 for a row of the bound vector that is not NULL, and otherwise 0. */
+  final int getValidityMask(int row) {
     long[] validity = vectorValidity;
-    return validity == null || ((validity[row >>> 6] >>> row) & 1) != 0;
+    return validity == null ? -1 : -(int) ((validity[row >>> 6] >>> row) & 1);
   }
 
   /**
@@ -78,15 +75,19 @@ abstract class ColumnBuffer {
 
   private int[] markNulls(int[] rows, int rowCount) {
     selectedRows = ensureCapacity(selectedRows, rowCount);
+    long[] validity = vectorValidity;
+    int combinedRows = 0;
+    // Masks, because a branch on NULL is often mispredicted.
     for (int index = 0; index < rowCount; index++) {
       int row = rows[index];
-      if (row < 0 || !isValidInVector(row)) {
-        row = -1;
-        hasNulls = true;
-        nullBits[(count + index) >>> 6] |= 1L << (count + index);
+      if (validity != null) {
+        row |= (int) ((validity[Math.max(0, row) >>> 6] >>> row) & 1) - 1;
       }
+      nullBits[(count + index) >>> 6] |= (long) (row >>> 31) << (count + index);
       selectedRows[index] = row;
+      combinedRows |= row;
     }
+    hasNulls |= combinedRows < 0;
     return selectedRows;
   }
 
@@ -94,12 +95,14 @@ abstract class ColumnBuffer {
     return hasNulls;
   }
 
-  /** Combines the value of every row into its element of {@code hashes}. */
-  final void hashRows(long[] hashes) {
-    hashValues(hashes);
+  /**
+   * Adds the value of each row from {@code start} to its element of {@code hashes}, from index 0.
+   */
+  final void hashRows(long[] hashes, int start) {
+    hashValues(hashes, start);
     if (hasNulls) {
-      for (int row = 0; row < count; row++) {
-        hashes[row] ^= NULL_HASH & -((nullBits[row >>> 6] >>> row) & 1);
+      for (int row = start; row < count; row++) {
+        hashes[row - start] ^= NULL_HASH & -((nullBits[row >>> 6] >>> row) & 1);
       }
     }
   }
@@ -201,7 +204,7 @@ abstract class ColumnBuffer {
   /** Stores a value for each row from {@link #getCount}; that of row -1 is always the same. */
   abstract void appendValues(int[] rows, int rowCount);
 
-  abstract void hashValues(long[] hashes);
+  abstract void hashValues(long[] hashes, int start);
 
   abstract void encodeValues(
       int[] rows, int start, int rowCount, BlockOutput output, CodecContext context);

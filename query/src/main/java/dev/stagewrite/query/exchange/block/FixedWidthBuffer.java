@@ -67,11 +67,11 @@ final class FixedWidthBuffer extends ColumnBuffer {
   }
 
   @Override
-  void hashValues(long[] hashes) {
-    int count = getCount();
+  void hashValues(long[] hashes, int start) {
+    int count = getCount() - start;
     for (long[] values : words) {
       for (int row = 0; row < count; row++) {
-        hashes[row] = combineHash(hashes[row], values[row]);
+        hashes[row] = combineHash(hashes[row], values[start + row]);
       }
     }
   }

@@ -85,15 +85,15 @@ final class ListBuffer extends ColumnBuffer {
   }
 
   @Override
-  void hashValues(long[] hashes) {
-    long[] elementHashes = new long[elements.getCount()];
-    elements.hashRows(elementHashes);
-    for (int row = 0; row < getCount(); row++) {
-      long hash = combineHash(hashes[row], offsets[row + 1] - offsets[row]);
+  void hashValues(long[] hashes, int start) {
+    long[] elementHashes = new long[elements.getCount() - offsets[start]];
+    elements.hashRows(elementHashes, offsets[start]);
+    for (int row = start; row < getCount(); row++) {
+      long hash = combineHash(hashes[row - start], offsets[row + 1] - offsets[row]);
       for (int element = offsets[row]; element < offsets[row + 1]; element++) {
-        hash = combineHash(hash, elementHashes[element]);
+        hash = combineHash(hash, elementHashes[element - offsets[start]]);
       }
-      hashes[row] = hash;
+      hashes[row - start] = hash;
     }
   }
 

@@ -36,7 +36,7 @@ final class StringColumnBuffer extends ColumnBuffer {
     for (int row = 0; row < size; row++) {
       int length = (int) vectorWords[2 * row + 2];
       sizeBytes +=
-          isValidInVector(row) ? length & ((StringLayout.MAXIMUM_INLINE_BYTES - length) >> 31) : 0;
+          getValidityMask(row) & length & ((StringLayout.MAXIMUM_INLINE_BYTES - length) >> 31);
     }
     return sizeBytes;
   }
@@ -45,17 +45,14 @@ final class StringColumnBuffer extends ColumnBuffer {
   void appendValues(int[] rows, int rowCount) {
     int start = getCount();
     entries = ensureCapacity(entries, start + rowCount);
-    for (int index = 0; index < rowCount; index++) {
-      entries[start + index] =
-          dictionary.addString(vectorWords[2 * rows[index] + 2], vectorWords[2 * rows[index] + 3]);
-    }
+    dictionary.addStrings(vectorWords, rows, rowCount, entries, start);
   }
 
   @Override
-  void hashValues(long[] hashes) {
-    int count = getCount();
+  void hashValues(long[] hashes, int start) {
+    int count = getCount() - start;
     for (int row = 0; row < count; row++) {
-      hashes[row] = combineHash(hashes[row], dictionary.getHash(entries[row]));
+      hashes[row] = combineHash(hashes[row], dictionary.getHash(entries[start + row]));
     }
   }
 

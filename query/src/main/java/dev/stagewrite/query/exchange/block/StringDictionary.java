@@ -12,7 +12,8 @@ import java.util.Arrays;
  */
 final class StringDictionary {
   private static final int MAXIMUM_DISTINCT_COUNT = 2048;
-  private static final int SLOT_COUNT = 4 * MAXIMUM_DISTINCT_COUNT;
+  private static final int SLOT_BITS = 13;
+  private static final int SLOT_COUNT = 1 << SLOT_BITS;
 
   private final BlockOutput heap = new BlockOutput();
   private long[] words = new long[0];
@@ -39,32 +40,62 @@ final class StringDictionary {
     return hashes[entry];
   }
 
-  /** Returns the entry of the string that has these two words in a vector. */
-  int addString(long first, long second) {
-    int length = (int) first;
-    boolean isInline = length <= MAXIMUM_INLINE_BYTES;
-    long hash =
-        ColumnBuffer.combineHash(
-            ColumnBuffer.combineHash(0, first), isInline ? second : copyToHeap(second, length));
+  /**
+   * Stores from {@code start} the entries of some rows of a vector, whose words follow those of row
+   * -1.
+   */
+  void addStrings(long[] vectorWords, int[] rows, int rowCount, int[] entries, int start) {
+    words = ColumnBuffer.ensureCapacity(words, 2 * (count + rowCount));
+    hashes = ColumnBuffer.ensureCapacity(hashes, count + rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      long first = vectorWords[2 * rows[index] + 2];
+      long second = vectorWords[2 * rows[index] + 3];
+      entries[start + index] =
+          (int) first <= MAXIMUM_INLINE_BYTES
+              ? addInline(first, second)
+              : addExternal(first, second);
+    }
+  }
+
+  private int addInline(long first, long second) {
     if (count < MAXIMUM_DISTINCT_COUNT) {
-      int slot = (int) hash & (SLOT_COUNT - 1);
+      int slot =
+          (int)
+              (((first + Long.rotateLeft(second, 7)) * 0x9e3779b97f4a7c15L)
+                  >>> (Long.SIZE - SLOT_BITS));
       for (; slots[slot] != 0; slot = (slot + 1) & (SLOT_COUNT - 1)) {
         int entry = slots[slot] - 1;
-        if (words[2 * entry] == first
-            && (isInline ? words[2 * entry + 1] == second : equalsCopy(entry, length))) {
+        if (words[2 * entry] == first && words[2 * entry + 1] == second) {
           return entry;
         }
       }
       slots[slot] = (short) (count + 1);
     }
-    words = ColumnBuffer.ensureCapacity(words, 2 * count + 2);
-    hashes = ColumnBuffer.ensureCapacity(hashes, count + 1);
-    words[2 * count] = first;
-    words[2 * count + 1] = isInline ? second : heap.getSize();
-    hashes[count] = hash;
-    if (!isInline) {
-      heap.setSize(heap.getSize() + length);
+    return addEntry(first, second, second);
+  }
+
+  private int addExternal(long first, long address) {
+    int length = (int) first;
+    long hash = copyToHeap(address, length);
+    if (count < MAXIMUM_DISTINCT_COUNT) {
+      int slot = (int) hash & (SLOT_COUNT - 1);
+      for (; slots[slot] != 0; slot = (slot + 1) & (SLOT_COUNT - 1)) {
+        int entry = slots[slot] - 1;
+        if (words[2 * entry] == first && equalsCopy(entry, length)) {
+          return entry;
+        }
+      }
+      slots[slot] = (short) (count + 1);
     }
+    int offset = heap.getSize();
+    heap.setSize(offset + length);
+    return addEntry(first, offset, hash);
+  }
+
+  private int addEntry(long first, long second, long contentHash) {
+    words[2 * count] = first;
+    words[2 * count + 1] = second;
+    hashes[count] = ColumnBuffer.combineHash(0, first) ^ contentHash;
     return count++;
   }
 

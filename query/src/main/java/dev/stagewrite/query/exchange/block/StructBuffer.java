@@ -37,8 +37,8 @@ final class StructBuffer extends ColumnBuffer {
   }
 
   @Override
-  void hashValues(long[] hashes) {
-    fields.forEach(field -> field.hashRows(hashes));
+  void hashValues(long[] hashes, int start) {
+    fields.forEach(field -> field.hashRows(hashes, start));
   }
 
   @Override
