@@ -38,7 +38,10 @@ public final class EngineGuards {
         .forEach(item -> unnamedItems.put(item, item.deepCopy()));
     boolean isChanged = false;
     for (ObjectNode node : nodes) {
-      isChanged |= expressionGuards.rewriteNode(node) || queryGuards.rewriteNode(node);
+      isChanged |=
+          expressionGuards.rewriteNode(node)
+              || queryGuards.rewriteNode(node)
+              || MapLiterals.rewriteNode(trees, node, nodes);
       JsonNode original = unnamedItems.get(node);
       if (original != null && !original.equals(node)) {
         node.put("alias", trees.formatExpression(original));
