@@ -1,6 +1,6 @@
 "use strict";
 
-const NODE = { width: 190, height: 62, columnGap: 36, rowGap: 12, textLength: 29 };
+const NODE = { width: 190, height: 62, columnGap: 36, rowGap: 12, textLength: 27 };
 const TIMELINE = { width: 1200, labelWidth: 170, axisHeight: 18, labelHeight: 16, laneHeight: 8, tickCount: 5 };
 const SLOWEST_BATCH_COUNT = 20;
 const sizeFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
