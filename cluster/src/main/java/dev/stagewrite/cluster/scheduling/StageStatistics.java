@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,7 @@ final class StageStatistics {
     batchCount++;
     endMillis = batch.startMillis() + batch.durationMillis();
     inputSizeBytes += batch.inputSizeBytes();
-    rowCount += fragment.sumRowCounts();
+    rowCount += ExchangeOutput.countRows(fragment);
     outputSizeBytes += fragment.sumSizeBytes();
     spilledBytes += batch.spilledBytes();
     WorkerMessage.Computed computed = delivery.computed;

@@ -61,10 +61,11 @@ public final class StageResolver {
                   dependency ->
                       job.getKnownBatchCount(dependency).orElse(-1) == 0
                           || isStageComplete.test(dependency))) {
-        resolveStage(stageIndex);
+        createRecord(stageIndex);
         resolved.add(stageIndex);
       }
     }
+    index.awaitWrites();
     return resolved;
   }
 
@@ -73,15 +74,16 @@ public final class StageResolver {
    * if a batch whose size it needs is not staged.
    */
   public int resolveStage(int stageIndex) {
-    return job.findBatchCount(stageIndex)
-        .orElseGet(
-            () ->
-                job.createStageRecord(
-                        stageIndex,
-                        corrections
-                            .decideStage(stageIndex)
-                            .orElseGet(() -> decideStage(stageIndex)))
-                    .batchCount());
+    int batchCount = job.findBatchCount(stageIndex).orElseGet(() -> createRecord(stageIndex));
+    index.awaitWrites();
+    return batchCount;
+  }
+
+  private int createRecord(int stageIndex) {
+    return job.createStageRecord(
+            stageIndex,
+            corrections.decideStage(stageIndex).orElseGet(() -> decideStage(stageIndex)))
+        .batchCount();
   }
 
   /**

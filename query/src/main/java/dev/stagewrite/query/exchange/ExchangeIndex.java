@@ -22,7 +22,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -49,6 +51,8 @@ public final class ExchangeIndex {
   private final Cache<GroupKey, IndexGroup> groups =
       Caffeine.newBuilder().initialCapacity(1024).executor(Runnable::run).build();
   private final Map<GroupKey, Map<Integer, Fragment>> reportedFragments = new ConcurrentHashMap<>();
+
+  private final Map<GroupKey, CompletableFuture<Void>> backgroundWrites = new ConcurrentHashMap<>();
 
   private record GroupKey(int stageIndex, int groupIndex) {}
 
@@ -86,13 +90,27 @@ public final class ExchangeIndex {
         reportedFragments.computeIfAbsent(key, unused -> new ConcurrentHashMap<>());
     if (fragments.putIfAbsent(fragment.batchIndex(), fragment) == null
         && fragments.size() == countBatches(key)) {
-      getParallelism().executor().execute(() -> preloadGroup(key));
+      backgroundWrites.put(
+          key,
+          CompletableFuture.runAsync(
+              () -> preloadGroup(key, fragments), getParallelism().executor()));
     }
   }
 
-  private void preloadGroup(GroupKey key) {
+  /**
+   * Waits for the groups that are being stored in the background, which readers would otherwise
+   * build again.
+   */
+  public void awaitWrites() {
+    backgroundWrites.values().forEach(CompletableFuture::join);
+  }
+
+  private void preloadGroup(GroupKey key, Map<Integer, Fragment> fragments) {
     try {
-      getGroup(key);
+      IndexGroup group = buildGroup(key, fragments);
+      groups.put(key, toStoredGroup(group));
+      reportedFragments.remove(key);
+      storeGroup(key, group, WriteCondition.IF_ABSENT);
     } catch (StagewriteException e) {
       LOGGER.debug("Cannot store exchange index {}; its first reader will", getLocation(key), e);
     }
@@ -177,7 +195,15 @@ public final class ExchangeIndex {
       List<Segment> selected = indexes.get(offset - first).selectSegments(segments.get(offset));
       if (!selected.isEmpty()) {
         ranges.add(
-            new ObjectRange(producer.batchIndex(), requireNonNull(producer.location()), selected));
+            new ObjectRange(
+                producer.batchIndex(),
+                Objects.requireNonNullElseGet(
+                    producer.location(),
+                    () ->
+                        job.getStageLayout(key.stageIndex())
+                            .getFragmentRecord(producer.batchIndex(), null)),
+                selected,
+                producer.content()));
       }
     }
     return ranges;
@@ -197,15 +223,19 @@ public final class ExchangeIndex {
   }
 
   private IndexGroup loadGroup(GroupKey key) {
-    Optional<IndexGroup> stored = Optional.empty();
-    if (reportedFragments.getOrDefault(key, Map.of()).size() < countBatches(key)) {
-      try {
-        stored = IndexGroup.FORMAT.findRecord(job.getTable().getStore(), getLocation(key));
-      } catch (StagewriteException e) {
-        stored = Optional.of(rebuildGroup(key, e));
-      }
+    Map<Integer, Fragment> fragments = reportedFragments.getOrDefault(key, Map.of());
+    if (fragments.size() == countBatches(key)) {
+      return toStoredGroup(buildGroup(key, fragments));
     }
-    return toStoredGroup(stored.orElseGet(() -> buildGroup(key, WriteCondition.IF_ABSENT)));
+    Optional<IndexGroup> stored;
+    try {
+      stored = IndexGroup.FORMAT.findRecord(job.getTable().getStore(), getLocation(key));
+    } catch (StagewriteException e) {
+      stored = Optional.of(rebuildGroup(key, e));
+    }
+    return toStoredGroup(
+        stored.orElseGet(
+            () -> storeGroup(key, buildGroup(key, fragments), WriteCondition.IF_ABSENT)));
   }
 
   private IndexGroup toStoredGroup(IndexGroup group) {
@@ -218,15 +248,15 @@ public final class ExchangeIndex {
     if (!ExchangeLostException.indicatesLoss(failure)) {
       throw failure;
     }
-    return buildGroup(key, WriteCondition.NONE);
+    return storeGroup(key, buildGroup(key, Map.of()), WriteCondition.NONE);
   }
 
-  private IndexGroup buildGroup(GroupKey key, WriteCondition condition) {
+  private IndexGroup buildGroup(GroupKey key, Map<Integer, Fragment> knownFragments) {
     int firstIndex = getFirstBatchIndex(key.stageIndex()) + key.groupIndex() * groupSize;
-    IndexGroup group =
-        IndexGroup.of(
-            readFragments(
-                job, firstIndex, countBatches(key), reportedFragments.getOrDefault(key, Map.of())));
+    return IndexGroup.of(readFragments(job, firstIndex, countBatches(key), knownFragments));
+  }
+
+  private IndexGroup storeGroup(GroupKey key, IndexGroup group, WriteCondition condition) {
     IndexGroup stored = toStoredGroup(group);
     ObjectStore store = job.getTable().getStore();
     if (stored.table() == null) {

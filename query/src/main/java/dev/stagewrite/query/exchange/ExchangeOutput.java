@@ -2,14 +2,18 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.query.exchange.block.BlockInput;
 import dev.stagewrite.query.exchange.block.BlockOutput;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code producer} of the fragment record of a batch that wrote to an exchange.
@@ -19,10 +23,17 @@ import java.util.stream.Collectors;
  * @param digest a hash of the rows, by which another attempt's output can stand in for this one
  * @param isUnreduced whether the batch ran its stage's {@code unreducedSql}
  * @param encodedSegments for each segment its index, length, row count and CRC32C, as varints
+ * @param content the segments, if they are so small that the record holds them in place of an
+ *     object
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record ExchangeOutput(
-    int indexCount, long decodedBytes, String digest, boolean isUnreduced, byte[] encodedSegments) {
+    int indexCount,
+    long decodedBytes,
+    String digest,
+    boolean isUnreduced,
+    byte[] encodedSegments,
+    byte @Nullable [] content) {
   static ExchangeOutput of(
       int indexCount, long decodedBytes, long digest, boolean isUnreduced, List<Segment> segments) {
     BlockOutput output = new BlockOutput();
@@ -33,7 +44,12 @@ public record ExchangeOutput(
       output.writeVarint(Integer.toUnsignedLong(segment.crc32c()));
     }
     return new ExchangeOutput(
-        indexCount, decodedBytes, Long.toHexString(digest), isUnreduced, output.toByteArray());
+        indexCount,
+        decodedBytes,
+        Long.toHexString(digest),
+        isUnreduced,
+        output.toByteArray(),
+        null);
   }
 
   /** Returns the output that a record describes. */
@@ -71,5 +87,21 @@ public record ExchangeOutput(
 
   private Map<Integer, Long> getRowCounts() {
     return decodeSegments().stream().collect(Collectors.toMap(Segment::index, Segment::rowCount));
+  }
+
+  /** Returns the same output with its segments in the record. */
+  public ExchangeOutput withContent(Payload payload) {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(payload.getSizeBytes()));
+    payload.getBuffers().forEach(bytes::put);
+    return new ExchangeOutput(
+        indexCount, decodedBytes, digest, isUnreduced, encodedSegments, bytes.array());
+  }
+
+  /** Returns the number of rows that any batch wrote, to its files or into its record. */
+  public static long countRows(Fragment fragment) {
+    JsonNode producer = fragment.producer();
+    return producer != null && producer.has("content")
+        ? of(fragment).decodeSegments().stream().mapToLong(Segment::rowCount).sum()
+        : fragment.sumRowCounts();
   }
 }

@@ -30,10 +30,14 @@ record IndexGroup(
 
   private static final int ENTRY_BYTES = Short.BYTES + 3 * Long.BYTES + Integer.BYTES;
 
-  /** What one batch wrote. {@code location} is null if it had no rows. */
+  /**
+   * What one batch wrote. {@code location} is null if it had no rows, or its record has the {@code
+   * content}.
+   */
   record Producer(
       int batchIndex,
       @Nullable Location location,
+      byte @Nullable [] content,
       int indexCount,
       long sizeBytes,
       long rowCount,
@@ -47,15 +51,17 @@ record IndexGroup(
     int[] rowOffsets = new int[rowCount + 1];
     for (Fragment fragment : fragments) {
       ExchangeOutput output = outputs.get(producers.size());
+      List<Segment> segments = output.decodeSegments();
       producers.add(
           new Producer(
               fragment.batchIndex(),
               fragment.files().isEmpty() ? null : fragment.files().get(0).location(),
+              output.content(),
               output.indexCount(),
-              fragment.sumSizeBytes(),
-              fragment.sumRowCounts(),
+              segments.stream().mapToLong(Segment::length).sum(),
+              segments.stream().mapToLong(Segment::rowCount).sum(),
               output.decodedBytes()));
-      for (Segment segment : output.decodeSegments()) {
+      for (Segment segment : segments) {
         sizes[segment.index()] += segment.length();
         rowOffsets[segment.index() + 1] += ENTRY_BYTES;
       }

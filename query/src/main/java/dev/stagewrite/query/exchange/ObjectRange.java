@@ -5,14 +5,25 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.table.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adjoining segments of the object that batch {@code batchIndex} wrote, which one request reads.
+ * Adjoining segments that batch {@code batchIndex} wrote, which one request reads.
+ *
+ * @param content all segments of the batch, if its record at {@code location} holds them
  */
-record ObjectRange(int batchIndex, Location location, List<Segment> segments) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record ObjectRange(
+    int batchIndex, Location location, List<Segment> segments, byte @Nullable [] content) {
+  ObjectRange(int batchIndex, Location location, List<Segment> segments) {
+    this(batchIndex, location, segments, null);
+  }
+
   long sumSizeBytes() {
     return segments.stream().mapToLong(Segment::length).sum();
   }
@@ -24,6 +35,14 @@ record ObjectRange(int batchIndex, Location location, List<Segment> segments) {
    */
   void readSegments(Table table, RangeSink sink) {
     long start = segments.get(0).offset();
+    if (content != null) {
+      try {
+        sink.write(0, ByteBuffer.wrap(content, (int) start, (int) sumSizeBytes()));
+        return;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     Verifier verifier = new Verifier();
     table
         .getEnvironment()

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes an attempt's rows as one exchange object. */
 final class ExchangeUpload implements BatchSink {
+  /** Rows of this size go into the record, which saves a write and a read. */
+  private static final long MAXIMUM_INLINE_BYTES = 8 << 10;
+
+  /** Every consumer reads all rows that the records of a stage hold. */
+  private static final long MAXIMUM_STAGE_INLINE_BYTES = 2 << 20;
+
   private final Job job;
   private final BatchTask task;
   private final Attempt attempt;
@@ -81,7 +87,17 @@ final class ExchangeUpload implements BatchSink {
   @Override
   public void uploadFiles() {
     ExchangeFile current = requireNonNull(file);
-    if (current.rowCount() > 0) {
+    long inlineLimitBytes =
+        Math.min(
+            MAXIMUM_INLINE_BYTES,
+            MAXIMUM_STAGE_INLINE_BYTES / job.getKnownBatchCount(task.stageIndex()).orElseThrow());
+    if (current.payload().getSizeBytes() <= inlineLimitBytes
+        && task.lostRecord() == null
+        && current.description() instanceof ExchangeOutput output) {
+      file =
+          new ExchangeFile(
+              current.payload(), current.rowCount(), output.withContent(current.payload()));
+    } else if (current.rowCount() > 0) {
       FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
       // A replacement is replicated, so that no batch is recomputed twice.
       boolean allowsSingleCopy =

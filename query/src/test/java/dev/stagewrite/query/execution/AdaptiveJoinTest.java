@@ -3,6 +3,7 @@ package dev.stagewrite.query.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.ReadMode;
@@ -68,7 +69,7 @@ class AdaptiveJoinTest {
 
   private static List<Long> listRowCounts(Job job, int stage) {
     return JobRunner.resolveBatches(job, stage).stream()
-        .map(index -> job.findFragment(index, null).orElseThrow().sumRowCounts())
+        .map(index -> ExchangeOutput.countRows(job.findFragment(index, null).orElseThrow()))
         .toList();
   }
 
@@ -119,7 +120,7 @@ class AdaptiveJoinTest {
   @ParameterizedTest
   @CsvSource({"2, 60000", "6, 10000"})
   void skipsAPartialAggregateThatRemovesFewRows(int groupSize, long expectedRowCount) {
-    String key = "range // " + groupSize + " AS k";
+    String key = "hash(range // " + groupSize + ") % 1000000000000 AS k";
     int partial =
         fixture.addStage(
             "SELECT " + key + ", count(*) AS n FROM a GROUP BY k",

@@ -10,6 +10,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.query.exchange.ExchangeLostException;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
@@ -22,6 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Loses, damages and releases exchange data (rules 13, 15 and 16). */
 class ExchangeRecoveryTest {
+  /** Makes the rows too large for their records. */
+  private static final String PADDING = "md5(range::VARCHAR) AS padding";
+
   @TempDir private Path directory;
   private GraphFixture fixture;
 
@@ -30,12 +34,12 @@ class ExchangeRecoveryTest {
     fixture = new GraphFixture(directory);
     int rows =
         fixture.addStage(
-            "SELECT range % 50 AS k, " + valueSql + " AS v FROM a",
+            "SELECT range % 50 AS k, " + valueSql + " AS v, " + PADDING + " FROM a",
             List.of("k"),
             fixture.addInput("a", "FROM range(3000)", 3));
     int totals =
         fixture.addStage(
-            "SELECT k % 7 AS g, sum(v) AS v FROM x GROUP BY k",
+            "SELECT k % 7 AS g, sum(v) AS v, list(padding) AS padding FROM x GROUP BY k",
             List.of("g"),
             Reproducibility.SAME_ROWS,
             StageHints.NONE,
@@ -103,6 +107,20 @@ class ExchangeRecoveryTest {
     fixture.getStore().deleteObjects(listObjects(job, 1));
 
     fixture.finishAndCompare(job);
+  }
+
+  @Test
+  void smallOutputNeedsNoObject() {
+    fixture = new GraphFixture(directory);
+    int rows =
+        fixture.addStage("FROM a", List.of("range"), fixture.addInput("a", "FROM range(90)", 3));
+    fixture.addStage("FROM x", List.of(), new ExchangeSource("x", rows, ReadMode.PARTITIONED));
+    Job job = fixture.openJob(new SizingSettings(3, 0L, 0), true);
+
+    fixture.finishAndCompare(job);
+
+    assertThat(listObjects(job, rows)).isEmpty();
+    assertThat(ExchangeOutput.countRows(job.findFragment(0, null).orElseThrow())).isEqualTo(30);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.adaptive.StageResolver;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
@@ -84,7 +85,8 @@ class StageGraphTest {
     fixture.finishAndCompare(job);
 
     assertThat(JobRunner.resolveBatches(job, union))
-        .filteredOn(index -> job.findFragment(index, null).orElseThrow().sumRowCounts() > 0)
+        .filteredOn(
+            index -> ExchangeOutput.countRows(job.findFragment(index, null).orElseThrow()) > 0)
         .hasSizeGreaterThan(4);
   }
 

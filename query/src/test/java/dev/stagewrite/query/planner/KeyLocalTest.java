@@ -15,6 +15,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.plan.ExchangeSink;
@@ -53,8 +54,7 @@ class KeyLocalTest extends QueryTestBase {
         IntStream.range(0, 4)
             .mapToObj(index -> job.findFragment(index, null).orElseThrow())
             .toList();
-    assertThat(fragments).allSatisfy(fragment -> assertThat(fragment.files()).hasSize(1));
-    assertThat(fragments.stream().mapToLong(Fragment::sumRowCounts).sum()).isEqualTo(7000);
+    assertThat(fragments.stream().mapToLong(ExchangeOutput::countRows).sum()).isEqualTo(7000);
   }
 
   @Test
