@@ -90,7 +90,7 @@ final class Simulation {
         default -> {}
       }
       steps.add(
-          world.random().nextBoolean() ? 0 : Math.min(steps.size(), world.random().nextInt(6)),
+          world.random().nextBoolean() ? 0 : Math.min(steps.size(), world.random().nextInt(10)),
           job::runCommitter);
       steps.add(0, job::runWorker);
     }
@@ -107,10 +107,13 @@ final class Simulation {
               boolean isRewrite = world.random().nextInt(3) == 0;
               List<WriteMode> modes =
                   Stream.of(WriteMode.values())
-                      .filter(mode -> mode.isRewrite() == isRewrite)
+                      .filter(candidate -> candidate.isRewrite() == isRewrite)
                       .toList();
-              return new JobActors(
-                  world, "job-" + index, modes.get(world.random().nextInt(modes.size())), false);
+              WriteMode mode =
+                  world.random().nextInt(8) == 0
+                      ? WriteMode.COMPACT
+                      : modes.get(world.random().nextInt(modes.size()));
+              return new JobActors(world, "job-" + index, mode, false);
             })
         .toList();
   }

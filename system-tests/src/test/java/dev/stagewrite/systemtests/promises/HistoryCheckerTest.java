@@ -85,7 +85,7 @@ class HistoryCheckerTest {
         null,
         0,
         version * 10,
-        new CommitResult(job.jobId(), version, 12, rowCount, 12, 1, 0L),
+        new CommitResult(job.jobId(), version, 12, rowCount, 12, 1, null),
         null,
         null);
   }
@@ -201,6 +201,25 @@ class HistoryCheckerTest {
     events.add(createAcknowledgment(fourth, 4));
     assertThat(findBrokenPromises()).isEmpty();
     assertThat(findBrokenPromises(createRollback(3, 1, 60))).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void findsRowsThatDeleteKeptOrCompactionLost() {
+    Map<Long, String> jobs = new HashMap<>(JOBS);
+    jobs.put(4L, "fourth");
+    for (WriteMode mode : List.of(WriteMode.DELETE, WriteMode.COMPACT)) {
+      JobSpecification fourth = specifyJob("fourth", mode, 1);
+      for (Map<RowGroup, RowDigest> readRows : List.of(rows, Map.<RowGroup, RowDigest>of())) {
+        assertThat(
+                findBrokenPromises(
+                    new Event.Submission(TABLE, fourth),
+                    createAcknowledgment(fourth, 4),
+                    new Event.Read(
+                        TABLE, Event.Source.POINTER, 70, 71, 4, jobs, 4, readRows, null, false)))
+            .isEqualTo(
+                readRows.isEmpty() == (mode == WriteMode.DELETE) ? List.of() : List.of(Promise.P1));
+      }
+    }
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * rows.
  *
  * @param factor from 1 to 999. It makes the rows and the filter of each job different, and selects
- *     the partition of a partition overwrite
+ *     the partition of a partial overwrite and the rows of a delete
  */
 record JobSpecification(String jobId, WriteMode mode, int factor, Query query, Dataset dataset) {
   /** The queries, one for each way in which the planner divides a job. */
@@ -51,15 +51,39 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   /** The scan evaluates the comparisons with constants, and the engine the remainder. */
   String toSql() {
-    return String.format(
-        Locale.ROOT,
-        "SELECT '%s' AS job, %s FROM events WHERE id >= %d AND id %% 7 <> %d%s %s",
-        jobId,
-        String.format(Locale.ROOT, query.columnsFormat, factor),
-        getMinimumId(),
-        factor % 7,
-        mode == WriteMode.OVERWRITE_PARTITIONS ? " AND events.region = " + getRegion() : "",
-        query.lastClause);
+    String sql =
+        String.format(
+            Locale.ROOT,
+            "SELECT '%s' AS job, %s FROM events WHERE id >= %d AND id %% 7 <> %d%s %s",
+            jobId,
+            String.format(Locale.ROOT, query.columnsFormat, factor),
+            getMinimumId(),
+            factor % 7,
+            hasOneRegion() ? " AND events.region = " + getRegion() : "",
+            query.lastClause);
+    // The key of an upsert is the region.
+    return mode == WriteMode.UPSERT
+        ? "SELECT job, region, count(*) AS item, sum(amount)::BIGINT AS amount, min(note) AS note FROM ("
+            + sql
+            + ") GROUP BY ALL"
+        : sql;
+  }
+
+  /** Returns the {@code --where} of a delete or an overwrite. */
+  String formatCondition() {
+    return mode == WriteMode.DELETE
+        ? "ord(job[-1]) % 3 = " + factor % 3
+        : "region = " + getRegion();
+  }
+
+  boolean matchesCondition(RowGroup group) {
+    return mode == WriteMode.DELETE
+        ? group.jobId().charAt(group.jobId().length() - 1) % 3 == factor % 3
+        : group.region() == getRegion();
+  }
+
+  private boolean hasOneRegion() {
+    return mode != WriteMode.APPEND && mode != WriteMode.OVERWRITE;
   }
 
   /** One batch for each file, except that a key range must have room for a whole row group. */
@@ -69,7 +93,12 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   /** Computes the result of {@link #toSql} without a SQL engine. */
   Map<RowGroup, RowDigest> computeExpectedRows() {
-    return computeOutput(dataset.getFiles().stream().flatMap(List::stream).filter(this::isSelected))
+    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+      return Map.of();
+    }
+    Stream<OutputRow> rows =
+        computeOutput(dataset.getFiles().stream().flatMap(List::stream).filter(this::isSelected));
+    return (mode == WriteMode.UPSERT ? Stream.of(sumRows(rows.toList())) : rows)
         .collect(
             Collectors.toMap(
                 row -> new RowGroup(jobId, row.region()),
@@ -89,7 +118,7 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
   private boolean isSelected(InputRow row) {
     return row.id() >= getMinimumId()
         && row.id() % 7 != factor % 7
-        && (mode != WriteMode.OVERWRITE_PARTITIONS || row.region() == getRegion());
+        && (!hasOneRegion() || row.region() == getRegion());
   }
 
   private Stream<OutputRow> computeOutput(Stream<InputRow> rows) {
@@ -123,6 +152,14 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
   private static <K> Stream<List<InputRow>> groupRows(
       Stream<InputRow> rows, Function<InputRow, K> getKey) {
     return rows.collect(Collectors.groupingBy(getKey)).values().stream();
+  }
+
+  private OutputRow sumRows(List<OutputRow> rows) {
+    return new OutputRow(
+        getRegion(),
+        rows.size(),
+        rows.stream().mapToLong(OutputRow::amount).sum(),
+        Collections.min(rows.stream().map(OutputRow::note).toList()));
   }
 
   private OutputRow projectRow(InputRow row) {

@@ -47,7 +47,18 @@ public final class LoadDriver implements AutoCloseable {
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
   private static final List<WriteMode> MODES =
       List.of(
-          WriteMode.APPEND, WriteMode.APPEND, WriteMode.OVERWRITE, WriteMode.OVERWRITE_PARTITIONS);
+          WriteMode.APPEND,
+          WriteMode.APPEND,
+          WriteMode.APPEND,
+          WriteMode.APPEND,
+          WriteMode.OVERWRITE,
+          WriteMode.OVERWRITE,
+          WriteMode.OVERWRITE_PARTITIONS,
+          WriteMode.OVERWRITE_PARTITIONS,
+          WriteMode.OVERWRITE_WHERE,
+          WriteMode.UPSERT,
+          WriteMode.DELETE,
+          WriteMode.COMPACT);
   private static final long PART_SIZE_BYTES = 5 << 20;
   private final History history;
   private final List<TableClients> tables = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.stagewrite.systemtests.promises;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.VersionManager.RollbackReport;
 import dev.stagewrite.systemtests.promises.Violation.Promise;
@@ -129,7 +130,10 @@ final class TableChecker {
   }
 
   private Set<RowGroup> selectReplacedGroups(JobSpecification job, Map<RowGroup, RowDigest> rows) {
-    if (job.mode() != WriteMode.OVERWRITE_PARTITIONS) {
+    if (job.mode() == WriteMode.DELETE || job.mode() == WriteMode.OVERWRITE_WHERE) {
+      return rows.keySet().stream().filter(job::matchesCondition).collect(Collectors.toSet());
+    }
+    if (job.mode() != WriteMode.OVERWRITE_PARTITIONS && job.mode() != WriteMode.UPSERT) {
       return job.mode() == WriteMode.OVERWRITE ? rows.keySet() : Set.of();
     }
     Set<RowGroup> written = rowsByJob.get(job.jobId()).keySet();
@@ -263,9 +267,13 @@ final class TableChecker {
 
   private void checkResponse(Event.Call call) {
     if (call.result() != null && jobs.containsKey(call.jobId())) {
+      checkRemovedRowCount(call.result());
       long expectedCount =
           rowsByJob.get(call.jobId()).values().stream().mapToLong(RowDigest::rowCount).sum();
-      if (call.result().rowCount() != expectedCount
+      // The count of a rewrite includes the rows that it copied.
+      if ((jobs.get(call.jobId()).mode().isRewrite()
+              ? call.result().rowCount() < expectedCount
+              : call.result().rowCount() != expectedCount)
           || !call.result().jobId().equals(call.jobId())) {
         addViolation(
             Promise.P2,
@@ -305,6 +313,9 @@ final class TableChecker {
                       other ->
                           other.operation() == Event.Operation.ABORT
                               && other.jobId().equals(call.jobId()));
+          // Cleanup can delete the base files of a rewrite once a rival has replaced them.
+          case OBJECT_CHANGED ->
+              jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).mode().isRewrite();
           case FRAGMENTS_MISSING -> call.operation() == Event.Operation.COMMIT;
           default -> TRANSIENT_CODES.contains(code);
         };
@@ -312,6 +323,21 @@ final class TableChecker {
       addViolation(
           Promise.DOCUMENTED_ERRORS,
           call.operation() + " of " + call.jobId() + " failed with " + call.failure());
+    }
+  }
+
+  private void checkRemovedRowCount(CommitResult result) {
+    Map<RowGroup, RowDigest> previous = expectedRows.get(getPredecessor(result.version()));
+    if (previous == null || result.removedRowCount() == null) {
+      return;
+    }
+    long expectedCount =
+        selectReplacedGroups(jobs.get(result.jobId()), previous).stream()
+            .mapToLong(group -> previous.get(group).rowCount())
+            .sum();
+    if (result.removedRowCount() != expectedCount) {
+      addViolation(
+          Promise.P2, result + " was acknowledged; expected removedRowCount=" + expectedCount);
     }
   }
 

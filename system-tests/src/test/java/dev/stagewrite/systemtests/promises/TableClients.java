@@ -96,7 +96,7 @@ final class TableClients {
                   .map(StageSummary::description)
                   .collect(Collectors.joining(" | ")))
           .as("the stages of query %s", query)
-          .matches(query.stagesPattern);
+          .matches(query.stagesPattern + "( [|] write the rows .*)?");
     }
     completeJob(specifyFirstJob(Query.PROJECTION), true);
     history.recordCall(
@@ -113,7 +113,7 @@ final class TableClients {
 
   /**
    * Repeats a job until it is committed or aborted. After a conflict it commits on the current
-   * version, or aborts.
+   * version, restarts a rewrite once, or aborts.
    */
   void completeJob(JobSpecification job, boolean overridesConflict) {
     while (!changeInput(Event.Operation.UPLOAD_INPUT, job, input::uploadFirstFile)) {
@@ -123,8 +123,12 @@ final class TableClients {
     history.addEvent(new Event.Submission(getName(), job));
     submittedJobs.add(job);
     Event.Call call = runJob(job);
+    boolean mayRestart = overridesConflict;
     while (call.failure() != null && call.failure().code() != ErrorCode.JOB_ABORTED) {
-      if (call.failure().code() != ErrorCode.CONFLICT) {
+      if (job.mode().isRewrite() && !call.failure().code().isRetryable()) {
+        call = mayRestart ? runJob(job, true) : abortJob(job.jobId());
+        mayRestart = false;
+      } else if (call.failure().code() != ErrorCode.CONFLICT) {
         Sleeper.SYSTEM.sleep(RETRY_DELAY);
         call = runJob(job);
       } else if (overridesConflict) {
@@ -233,7 +237,7 @@ final class TableClients {
 
   private List<String> listUnreferencedObjects(Set<Location> referencedFiles) {
     List<Location> objects = new ArrayList<>();
-    for (String prefix : List.of("data", "_jobs")) {
+    for (String prefix : List.of("data", "_jobs", "_exchange")) {
       table
           .getStore()
           .forEachPage(
@@ -244,22 +248,35 @@ final class TableClients {
     return objects.stream()
         .filter(object -> !referencedFiles.contains(object))
         .map(Location::uri)
-        .filter(uri -> !uri.contains("/plans/"))
+        .filter(uri -> !uri.matches(".*/(plans/.*|stages/.*|profile)"))
         .toList();
   }
 
   private QueryRequest createRequest(JobSpecification job) {
+    return switch (job.mode()) {
+      case DELETE -> QueryRequest.ofDelete(job.jobId(), table.getLocation(), job.formatCondition());
+      case COMPACT -> QueryRequest.ofCompaction(job.jobId(), table.getLocation());
+      case UPSERT -> createQuery(job).withUpsertKeys(List.of("region"));
+      case OVERWRITE_WHERE -> createQuery(job).withWhere(job.formatCondition());
+      default -> createQuery(job).withMode(job.mode());
+    };
+  }
+
+  private QueryRequest createQuery(JobSpecification job) {
     return QueryRequest.of(
             job.jobId(),
             table.getLocation(),
             job.toSql(),
             Map.of("events", input.getPrefixes(job.jobId())))
-        .withMode(job.mode())
         .withPartitionBy(List.of("region"))
         .withBatchSizeBytes(job.getBatchSizeBytes());
   }
 
   private Event.Call runJob(JobSpecification job) {
+    return runJob(job, false);
+  }
+
+  private Event.Call runJob(JobSpecification job, boolean shouldRestart) {
     return history.recordCall(
         table,
         Event.Operation.RUN,
@@ -267,7 +284,9 @@ final class TableClients {
         null,
         () ->
             coordinator
-                .runJob(new JobSubmission(createRequest(job), true, FAULTS), this::recordPlanning)
+                .runJob(
+                    new JobSubmission(createRequest(job), true, FAULTS).withRestart(shouldRestart),
+                    this::recordPlanning)
                 .result());
   }
 
