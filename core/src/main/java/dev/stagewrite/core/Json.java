@@ -24,7 +24,7 @@ public final class Json {
           .build();
 
   /** Reads stored values, whose meaning a process must know in full. */
-  static final ObjectReader STRICT_READER =
+  public static final ObjectReader STRICT_READER =
       MAPPER.reader().with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private Json() {}
@@ -53,8 +53,8 @@ public final class Json {
   }
 
   /**
-   * Decodes a part of a stored record, such as its {@code producer}. It refuses what {@link
-   * RecordFormat#decodeRecord} refuses, with an error that names {@code source}.
+   * Decodes a part of a stored record, such as its {@code producer}. It refuses an unknown
+   * property, with an error that names {@code source}.
    */
   public static <T> T decodeTree(JsonNode tree, Class<T> type, Object source) {
     try {
@@ -64,7 +64,8 @@ public final class Json {
     }
   }
 
-  static StagewriteException describeDecodingFailure(Object source, Exception failure) {
+  /** Returns the error for a stored value that could not be decoded. */
+  public static StagewriteException describeDecodingFailure(Object source, Exception failure) {
     if (failure instanceof UnrecognizedPropertyException unknown) {
       return StagewriteException.of(
           ErrorCode.UNSUPPORTED_FORMAT,

@@ -1,9 +1,9 @@
 package dev.stagewrite.cluster.api;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
 import java.util.Comparator;
 import java.util.List;

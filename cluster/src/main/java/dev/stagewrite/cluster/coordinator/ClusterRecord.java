@@ -2,7 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.storage.RecordFormat;
 import org.jspecify.annotations.Nullable;
 
 /**

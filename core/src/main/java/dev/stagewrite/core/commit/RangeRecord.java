@@ -1,8 +1,8 @@
 package dev.stagewrite.core.commit;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import java.nio.ByteBuffer;
 import java.util.HashSet;

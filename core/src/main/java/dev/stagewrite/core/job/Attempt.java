@@ -2,11 +2,11 @@ package dev.stagewrite.core.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
 import java.util.List;

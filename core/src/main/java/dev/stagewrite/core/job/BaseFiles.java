@@ -1,7 +1,7 @@
 package dev.stagewrite.core.job;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.io.IOException;

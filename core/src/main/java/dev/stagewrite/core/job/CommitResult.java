@@ -3,7 +3,7 @@ package dev.stagewrite.core.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.TableHead;
 import java.util.Map;
 import java.util.function.Function;

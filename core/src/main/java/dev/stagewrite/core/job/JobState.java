@@ -2,7 +2,7 @@ package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.PointerUpdate;
 import java.util.List;
 import java.util.Objects;

@@ -2,10 +2,10 @@ package dev.stagewrite.core.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;

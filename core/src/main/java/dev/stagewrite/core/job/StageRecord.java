@@ -1,7 +1,7 @@
 package dev.stagewrite.core.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.core.RecordFormat;
+import dev.stagewrite.core.storage.RecordFormat;
 
 /**
  * The choices for one generation of a stage that were made while the job ran. Create-only.

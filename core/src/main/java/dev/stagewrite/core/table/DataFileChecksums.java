@@ -1,8 +1,8 @@
 package dev.stagewrite.core.table;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.RecordFormat;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.stagewrite.core.table;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.StoredObject;
 import java.util.Optional;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package dev.stagewrite.query.correction;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.stagewrite.query.exchange;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.RecordFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

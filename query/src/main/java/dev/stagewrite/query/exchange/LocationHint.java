@@ -1,11 +1,11 @@
 package dev.stagewrite.query.exchange;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.List;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Environment;
 import java.util.ArrayList;
 import java.util.List;

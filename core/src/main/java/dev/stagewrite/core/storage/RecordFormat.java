@@ -1,13 +1,12 @@
-package dev.stagewrite.core;
+package dev.stagewrite.core.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;

@@ -1,9 +1,12 @@
-package dev.stagewrite.core;
+package dev.stagewrite.core.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
