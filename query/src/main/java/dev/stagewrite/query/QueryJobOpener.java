@@ -45,6 +45,9 @@ public final class QueryJobOpener {
       job.getStateMachine().resolveState();
       return openJob(environment, request, false, planner);
     }
+    if (request.inspection() != null) {
+      return new Result(opened, opened.isNew(), List.of());
+    }
     List<String> warnings = new ArrayList<>(QueryPlan.of(job).report().warnings());
     if (!opened.isNew()) {
       warnings.addAll(InputInventory.checkInputs(job, request.inputs()));

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the key columns of an upsert
  * @param csvOptions the {@code KEY=VALUE} options of CSV inputs, by input name
  * @param parameters the text of each {@code $NAME} in the SQL, the condition and the checks
+ * @param inspection present if the request only reads its table
  */
 public record QueryRequest(
     String jobId,
@@ -57,7 +58,8 @@ public record QueryRequest(
     @Nullable String where,
     List<String> keys,
     Map<String, List<String>> csvOptions,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    @Nullable Inspection inspection) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
 
@@ -116,7 +118,8 @@ public record QueryRequest(
         null,
         List.of(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Returns a request that removes the rows which satisfy {@code condition}. */
@@ -137,6 +140,10 @@ public record QueryRequest(
   /** Returns a copy with other {@code csvOptions}. */
   public QueryRequest withCsvOptions(Map<String, List<String>> value) {
     return copyWith(options -> options.csvOptions = value);
+  }
+
+  QueryRequest withInspection(Inspection value) {
+    return copyWith(options -> options.inspection = value);
   }
 
   /** Returns a copy with other {@code parameters}. */
@@ -256,6 +263,7 @@ public record QueryRequest(
     private String sql = sql();
     private @Nullable String where = where();
     private List<String> keys = keys();
+    private @Nullable Inspection inspection = inspection();
     private Map<String, List<String>> csvOptions = csvOptions();
     private Map<String, String> parameters = parameters();
     private WriteMode mode = mode();
@@ -290,7 +298,8 @@ public record QueryRequest(
           where,
           keys,
           csvOptions,
-          parameters);
+          parameters,
+          inspection);
     }
   }
 

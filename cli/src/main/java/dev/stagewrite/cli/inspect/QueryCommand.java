@@ -1,9 +1,19 @@
 package dev.stagewrite.cli.inspect;
 
+import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
+import dev.stagewrite.cli.common.ParameterOption;
 import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.Inspection;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.ParameterBinder;
+import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.TableQuery;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,12 +22,14 @@ import picocli.CommandLine.Option;
 @Command(
     name = "query",
     description =
-        "Runs a SELECT over one version on this machine. The table is named t, and also as the last segment of its location.",
+        "Runs a SELECT over one version. The table is named t, and also as the last segment of its location.",
     footer =
         "%nExample:%n  stagewrite query --table s3://warehouse/invoices --sql 'SELECT count(*) FROM t'")
 public final class QueryCommand implements Runnable {
   @Mixin private TableOption table;
   @Mixin private VersionOption version;
+  @Mixin private LocalOption local;
+  @Mixin private ParameterOption parameters;
   @Mixin private OutputOption output;
 
   @Option(
@@ -33,11 +45,33 @@ public final class QueryCommand implements Runnable {
       description = "The most rows to print. Default: ${DEFAULT-VALUE}.")
   private int rowLimit = TableQuery.DEFAULT_ROW_LIMIT;
 
+  @Option(
+      names = "--job-id",
+      paramLabel = "ID",
+      description =
+          "Reads what this job's checks read: t is its result, even before it is committed.")
+  private @Nullable String jobId;
+
   @Override
   public void run() {
     NativeLibraries.startLoading();
+    Table opened = table.openTable();
+    Long number = version.resolveVersion(opened);
+    if (number != null && jobId != null) {
+      throw StagewriteException.ofInvalidInput("Pass at most one of --version and --job-id");
+    }
+    Inspection inspection =
+        jobId == null
+            ? Inspection.ofVersion(opened.loadHead().getSnapshot(number).sequenceNumber(), rowLimit)
+            : TableQuery.inspectJob(opened, jobId, rowLimit);
+    QueryRequest request = inspection.toRequest(opened, sql);
+    if (!parameters.getValues().isEmpty()) {
+      try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
+        request =
+            ParameterBinder.bindParameters(engine, request.withParameters(parameters.getValues()));
+      }
+    }
     output.printResult(
-        new TableQuery(table.openTable().getEnvironment())
-            .runQuery(table.getLocation(), version.getVersion(), sql, rowLimit));
+        new TableQuery(opened.getEnvironment()).runQuery(request, local.findCluster()));
   }
 }

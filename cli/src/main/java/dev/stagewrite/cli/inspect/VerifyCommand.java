@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.inspect;
 
+import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.query.engine.NativeLibraries;
@@ -13,11 +14,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description =
-        "Reads every file of a version, checks its size, CRC32C and row count, and prints a row checksum. Exits with 6 on a mismatch.",
+        "Reads every file of a version, compares it with its manifest entry, and prints a row checksum. Exits with 6 on a mismatch.",
     footer = "%nExample:%n  stagewrite verify --table s3://warehouse/invoices --rerun")
 public final class VerifyCommand implements Runnable {
   @Mixin private TableOption table;
   @Mixin private VersionOption version;
+  @Mixin private LocalOption local;
   @Mixin private OutputOption output;
 
   @Option(
@@ -30,8 +32,9 @@ public final class VerifyCommand implements Runnable {
   public void run() {
     NativeLibraries.startLoading();
     VerificationReport report =
-        new TableVerifier(table.openTable().getEnvironment())
-            .verifyTable(table.getLocation(), version.getVersion(), shouldRerun);
+        new TableVerifier(table.openTable().getEnvironment(), local.findCluster())
+            .verifyTable(
+                table.getLocation(), version.resolveVersion(table.openTable()), shouldRerun);
     output.printResult(report);
     report.requireValid();
   }

@@ -1,5 +1,9 @@
 package dev.stagewrite.cli.inspect;
 
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -7,11 +11,29 @@ import picocli.CommandLine.Option;
 final class VersionOption {
   @Option(
       names = "--version",
-      paramLabel = "N",
-      description = "A retained version. Default: the current one.")
-  private @Nullable Long version;
+      paramLabel = "VERSION",
+      description = "The number or tag of a retained version. Default: the current one.")
+  private @Nullable String version;
 
-  @Nullable Long getVersion() {
-    return version;
+  /** Returns null without the option. A number takes precedence over a tag of digits. */
+  @Nullable Long resolveVersion(Table table) {
+    if (version == null) {
+      return null;
+    }
+    TableHead head = table.loadHead();
+    Snapshot tagged =
+        head.metadata().refs().containsKey(version)
+            ? head.metadata().snapshot(head.metadata().ref(version).snapshotId())
+            : null;
+    if (version.matches("[0-9]{1,18}")
+        && (tagged == null || head.findSnapshot(Long.parseLong(version)).isPresent())) {
+      return Long.valueOf(version);
+    }
+    if (tagged == null) {
+      throw StagewriteException.ofInvalidInput(
+          "--version '%s' is invalid: expected a number or one of %s",
+          version, head.metadata().refs().keySet());
+    }
+    return tagged.sequenceNumber();
   }
 }

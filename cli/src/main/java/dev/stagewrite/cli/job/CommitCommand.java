@@ -1,15 +1,16 @@
 package dev.stagewrite.cli.job;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.RetryPolicy;
-import dev.stagewrite.query.inspect.StagedResultChecker;
+import dev.stagewrite.query.inspect.CheckRunner;
+import dev.stagewrite.query.inspect.TableQuery;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
     })
 final class CommitCommand implements Runnable {
   @Mixin private JobOption job;
+  @Mixin private LocalOption local;
   @Mixin private OutputOption output;
 
   @Option(
@@ -52,15 +54,18 @@ final class CommitCommand implements Runnable {
         job.applyUnlessEnded(
             openedJob -> {
               Committer committer = new Committer(openedJob);
-              return waitPolicy.retryOn(
-                  ErrorCode.FRAGMENTS_MISSING, () -> commitJob(openedJob, committer));
+              CheckRunner.enableChecks(
+                  openedJob,
+                  committer,
+                  new TableQuery(openedJob.getTable().getEnvironment()),
+                  local.findCluster());
+              return waitPolicy.retryOn(ErrorCode.FRAGMENTS_MISSING, () -> commitJob(committer));
             },
             outcome -> outcome);
     output.printResult(new Report(result, isAlreadyCommitted));
   }
 
-  private CommitResult commitJob(Job openedJob, Committer committer) {
-    StagedResultChecker.checkStagedResult(openedJob, committer);
+  private CommitResult commitJob(Committer committer) {
     return baseVersion == null ? committer.commitJob() : committer.commitJob(baseVersion);
   }
 }

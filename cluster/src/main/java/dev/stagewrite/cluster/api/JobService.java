@@ -15,6 +15,9 @@ public interface JobService {
   /** Returns a job's progress, after waiting a short time for the job to end. */
   JobProgress awaitProgress(JobKey key);
 
+  /** Aborts a job unless it is committed, and returns its outcome. */
+  JobProgress abortJob(JobKey key);
+
   /** Plans a request and writes nothing. */
   QueryExplanation explainQuery(QueryRequest request);
 

@@ -146,6 +146,7 @@ public final class Coordinator
   }
 
   /** Aborts a job unless it has committed, and returns its outcome. */
+  @Override
   public JobProgress abortJob(JobKey key) {
     return callManager(current -> current.abortJob(key));
   }

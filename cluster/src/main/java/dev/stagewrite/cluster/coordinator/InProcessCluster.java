@@ -50,6 +50,11 @@ public final class InProcessCluster implements JobService, AutoCloseable {
   }
 
   @Override
+  public JobProgress abortJob(JobKey key) {
+    return manager.abortJob(key);
+  }
+
+  @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return manager.explainQuery(request);
   }

@@ -7,6 +7,8 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.inspect.VerificationBatch;
 import dev.stagewrite.query.planner.QueryExplanation;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,14 +42,17 @@ interface JobBackend extends AutoCloseable {
 
   QueryExplanation explainQuery(QueryRequest request, int slotCount);
 
-  StageGraph loadGraph(Job job);
+  default StageGraph loadGraph(Job job) {
+    return VerificationBatch.isVerification(job)
+        ? new VerificationGraph()
+        : new QueryStageGraph(job);
+  }
 
-  /** Throws if the staged result fails a check. */
-  void checkStagedResult(Job job, Committer committer);
+  /** Makes {@code committer} run the checks, large ones on {@code cluster}. */
+  void enableChecks(Job job, Committer committer, InspectionCluster cluster);
 
   /** Checks the staged result, and publishes it. */
   default void commitJob(Job job, Committer committer, Consumer<CommitResult> onVisible) {
-    checkStagedResult(job, committer);
     committer.commitJob(job.getPlan().baseVersion(), onVisible);
   }
 

@@ -92,7 +92,8 @@ final class JobManager implements JobService {
             tasks.createExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
             new JobCleaner(environment, tasks, counters, () -> isStopped),
             new JobHistory(environment, tasks, counters),
-            saveRegistry);
+            saveRegistry,
+            this);
     tasks.scheduleRepeatedly(Scheduler.TICK_INTERVAL, () -> isStopped, scheduler::runTick);
     tasks.scheduleRepeatedly(
         ADOPTION_CHECK_INTERVAL,
@@ -261,7 +262,8 @@ final class JobManager implements JobService {
   }
 
   /** Aborts a job unless it has committed, and returns its outcome. */
-  JobProgress abortJob(JobKey key) {
+  @Override
+  public JobProgress abortJob(JobKey key) {
     ManagedJob job = jobs.get(key);
     if (job != null && job.getState() == LifecycleState.OPENING) {
       // The job has no state yet. This code makes the client repeat its request.
@@ -271,8 +273,10 @@ final class JobManager implements JobService {
     JobState state =
         new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId())
             .abortJob("a client requested it");
-    if (job != null) {
+    if (job != null && job.getState().isActive()) {
       job.endJob(job.getProgress().withOutcome(state));
+    } else {
+      context.cleaner().scheduleCleanup(key);
     }
     return detectRollback(
         JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state));

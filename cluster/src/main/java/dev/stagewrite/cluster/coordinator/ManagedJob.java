@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -8,6 +9,7 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
@@ -237,6 +239,20 @@ final class ManagedJob implements StageTracker.Owner {
         return;
       }
     }
+    context
+        .backend()
+        .enableChecks(
+            current.job,
+            current.committer,
+            new InspectionJobs(
+                context.jobs(),
+                entry.priority(),
+                checkProgress -> {
+                  if (!isUsing(current)) {
+                    throw StagewriteException.of(
+                        ErrorCode.FAILURE, "Job '%s' has stopped", key.jobId());
+                  }
+                }));
     current.runStep(
         () -> {
           if (abortIfOverLimit(current)) {
@@ -251,7 +267,7 @@ final class ManagedJob implements StageTracker.Owner {
                     current.committer,
                     result -> announceResult(current, result, commitStartNanos));
           } else {
-            context.backend().checkStagedResult(current.job, current.committer);
+            current.committer.checkVersion();
             endJob(getProgress().withPhase(JobProgress.Phase.STAGED, null));
           }
         });

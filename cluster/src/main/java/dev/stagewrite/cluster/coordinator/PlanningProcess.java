@@ -2,17 +2,15 @@ package dev.stagewrite.cluster.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.process.CallableProcess;
-import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.inspect.QueryResult;
+import dev.stagewrite.query.inspect.TableQuery;
 import java.util.List;
 
 /** The entry point of a coordinator's child process, which runs a {@link QueryBackend}. */
@@ -21,7 +19,8 @@ final class PlanningProcess {
   @JsonSubTypes({
     @JsonSubTypes.Type(Open.class),
     @JsonSubTypes.Type(Explain.class),
-    @JsonSubTypes.Type(Check.class)
+    @JsonSubTypes.Type(RunLocally.class),
+    @JsonSubTypes.Type(ReadStagedRows.class)
   })
   sealed interface Request {
     Object callBackend(QueryBackend backend, Environment environment);
@@ -49,12 +48,17 @@ final class PlanningProcess {
     }
   }
 
-  record Check(JobKey key) implements Request {
+  record RunLocally(QueryRequest query, long sizeLimitBytes) implements Request {
     @Override
-    public Boolean callBackend(QueryBackend backend, Environment environment) {
-      Job job = Job.load(Table.at(environment, key.table()), key.jobId());
-      backend.checkStagedResult(job, new Committer(job));
-      return true;
+    public List<QueryResult> callBackend(QueryBackend backend, Environment environment) {
+      return new TableQuery(environment).runLocally(query, sizeLimitBytes).stream().toList();
+    }
+  }
+
+  record ReadStagedRows(QueryRequest query) implements Request {
+    @Override
+    public QueryResult callBackend(QueryBackend backend, Environment environment) {
+      return new TableQuery(environment).readStagedRows(query);
     }
   }
 

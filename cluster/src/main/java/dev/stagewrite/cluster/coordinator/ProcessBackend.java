@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.CallableProcess.ProcessEndedException;
@@ -13,8 +12,14 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.CheckRunner;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.inspect.QueryEvaluator;
+import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.planner.QueryExplanation;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Does everything that evaluates users' SQL in one long-lived {@link PlanningProcess}. When that
  * dies, each of its requests is repeated in a process of its own, so only the culprit fails.
  */
-final class ProcessBackend implements JobBackend {
+final class ProcessBackend implements JobBackend, QueryEvaluator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessBackend.class);
   private static final int ISOLATED_PROCESS_LIMIT = 2;
 
@@ -59,17 +64,21 @@ final class ProcessBackend implements JobBackend {
   }
 
   @Override
-  public StageGraph loadGraph(Job job) {
-    return new QueryStageGraph(job);
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {
+    CheckRunner.enableChecks(job, committer, this, cluster);
   }
 
   @Override
-  public void checkStagedResult(Job job, Committer committer) {
-    if (!job.getPlan().producer().path("checks").isEmpty()) {
-      sendRequest(
-          new PlanningProcess.Check(new JobKey(job.getTable().getLocation(), job.getId())),
-          Boolean.class);
-    }
+  public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+    return Stream.of(
+            sendRequest(
+                new PlanningProcess.RunLocally(request, sizeLimitBytes), QueryResult[].class))
+        .findAny();
+  }
+
+  @Override
+  public QueryResult readStagedRows(QueryRequest request) {
+    return sendRequest(new PlanningProcess.ReadStagedRows(request), QueryResult.class);
   }
 
   private <T> T sendRequest(PlanningProcess.Request request, Class<T> resultType) {
@@ -94,7 +103,7 @@ final class ProcessBackend implements JobBackend {
       return process.callHandler(request, resultType);
     } catch (ProcessEndedException e) {
       throw new StagewriteException(
-          ErrorCode.INVALID_INPUT, "The process that planned only this query " + e.getMessage(), e);
+          ErrorCode.INVALID_INPUT, "The process that handled only this query " + e.getMessage(), e);
     } finally {
       isolatedProcesses.release();
     }

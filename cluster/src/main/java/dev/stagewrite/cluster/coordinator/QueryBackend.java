@@ -6,8 +6,9 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.adaptive.StageGraph;
-import dev.stagewrite.query.inspect.StagedResultChecker;
+import dev.stagewrite.query.inspect.CheckRunner;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.planner.PlanningEngineCache;
 import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryPlanner;
@@ -37,13 +38,8 @@ final class QueryBackend implements JobBackend {
   }
 
   @Override
-  public StageGraph loadGraph(Job job) {
-    return new QueryStageGraph(job);
-  }
-
-  @Override
-  public void checkStagedResult(Job job, Committer committer) {
-    StagedResultChecker.checkStagedResult(job, committer);
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {
+    CheckRunner.enableChecks(job, committer, new TableQuery(environment), cluster);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
@@ -25,7 +26,8 @@ record TermContext(
     Executor collectors,
     JobCleaner cleaner,
     JobHistory history,
-    BooleanSupplier saveRegistry) {
+    BooleanSupplier saveRegistry,
+    JobService jobs) {
   void runAsync(Runnable task) {
     tasks.scheduleOnce(Duration.ZERO, task);
   }

@@ -91,6 +91,7 @@ public final class CoordinatorClient implements JobService {
   }
 
   /** Aborts a job unless it has committed, and returns its outcome. */
+  @Override
   public JobProgress abortJob(JobKey key) {
     return callActive("abort", key, JobProgress.class, Duration.ZERO, key);
   }

@@ -12,8 +12,9 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.query.execution.Batch;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.RunnableBatch;
+import dev.stagewrite.query.inspect.VerificationBatch;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,7 @@ final class AttemptTask {
   private int heldFetchShare;
 
   private boolean isCancelled;
-  private volatile @Nullable Batch computingBatch;
+  private volatile @Nullable RunnableBatch computingBatch;
   private @Nullable Runnable cancelAction;
   private @Nullable Thread waitingThread;
 
@@ -104,7 +105,7 @@ final class AttemptTask {
         sendReport(staged.get(), null, true);
         return;
       }
-      try (Batch batch = createBatch(entry.loadRunner())) {
+      try (RunnableBatch batch = createBatch(entry)) {
         listener.accept(
             Event.of(new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes())));
         if (getFetchShare(batch) == 0) {
@@ -125,7 +126,12 @@ final class AttemptTask {
         Event.of(new WorkerMessage.Report(assignment.id(), fragment, failure, wasAlreadyStaged)));
   }
 
-  private Batch createBatch(BatchRunner runner) {
+  private RunnableBatch createBatch(RunnerCache.Entry entry) {
+    if (VerificationBatch.isVerification(entry.loadJob())) {
+      return new VerificationBatch(
+          entry.loadJob(), assignment.batchIndex(), resources.runners().getEngineSettings());
+    }
+    BatchRunner runner = entry.loadRunner();
     String text = assignment.input();
     JsonNode input = text == null ? null : Json.decodeValue(text.getBytes(UTF_8), JsonNode.class);
     return assignment.kind() == Assignment.Kind.RECOVERY
@@ -133,7 +139,7 @@ final class AttemptTask {
         : runner.createBatch(assignment.batchIndex(), input);
   }
 
-  private Optional<Fragment> runBatch(Job job, Batch batch) {
+  private Optional<Fragment> runBatch(Job job, RunnableBatch batch) {
     setCancelAction(batch::cancel);
     fetchInput(batch);
     long fetchedAtNanos = System.nanoTime();
@@ -154,12 +160,12 @@ final class AttemptTask {
     }
   }
 
-  private int getFetchShare(Batch batch) {
+  private int getFetchShare(RunnableBatch batch) {
     // A repeated attempt must be able to overtake a fetch that hangs.
     return assignment.mayBeStaged() ? 0 : WorkerResources.getFetchShare(batch.getInputSizeBytes());
   }
 
-  private void fetchInput(Batch batch) {
+  private void fetchInput(RunnableBatch batch) {
     int fetchShare = getFetchShare(batch);
     if (fetchShare > 0 && heldFetchShare == 0) {
       awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchShare));
@@ -177,7 +183,7 @@ final class AttemptTask {
   }
 
   /** Computes in a slot, and returns the upload permits that it acquired. */
-  private int computeResult(Batch batch, long fetchedAtNanos) {
+  private int computeResult(RunnableBatch batch, long fetchedAtNanos) {
     computingBatch = batch;
     listener.accept(Event.of(new AttemptExecutor.Started(assignment.id(), batch.describeInput())));
     long startNanos = System.nanoTime();

@@ -100,6 +100,10 @@ final class RunnerCache {
     }
   }
 
+  EngineSettings getEngineSettings() {
+    return engineSettings;
+  }
+
   synchronized Entry acquireEntry(PlanKey plan) {
     Entry entry = entries.computeIfAbsent(plan, Entry::new);
     entry.useCount++;

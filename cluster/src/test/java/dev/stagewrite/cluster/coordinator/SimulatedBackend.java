@@ -26,6 +26,7 @@ import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
+import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -200,7 +201,7 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public void checkStagedResult(Job job, Committer committer) {}
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {}
 
   @Override
   public void close() {}

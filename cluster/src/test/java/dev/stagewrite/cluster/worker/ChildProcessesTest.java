@@ -12,6 +12,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,12 @@ class ChildProcessesTest {
                         "damerau_levenshtein(repeat('a', %1$s), repeat('b', %1$s))",
                         "20000")))
         .hasMessageContaining("passed its memory limit");
+    QueryRequest checked =
+        cluster
+            .createRequest("checked", 1)
+            .withChecks(List.of("FROM t WHERE " + CRASHING_CALL.formatted("id")));
+    assertThatThrownBy(() -> client.runJob(JobSubmission.of(checked), progress -> {}))
+        .hasMessageContaining("crashed with exitCode=");
     assertRunsJob("after_crash");
   }
 }

@@ -7,11 +7,14 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -24,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +65,8 @@ public final class Committer {
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
   private volatile String commitPhases = "";
+  private volatile VersionChecker checker = this::refuseChecks;
+  private volatile List<String> jobChecks = List.of();
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -215,6 +221,64 @@ public final class Committer {
     return collector.isStageComplete(stageIndex);
   }
 
+  /**
+   * Lets {@code newChecker} run {@code checks} and the table's stored checks before each commit.
+   * Without one, a commit to a table with stored checks is refused.
+   */
+  public void setChecker(VersionChecker newChecker, List<String> checks) {
+    checker = newChecker;
+    jobChecks = List.copyOf(checks);
+  }
+
+  /** Runs the checks as a commit on the current version would, and publishes nothing. */
+  public void checkVersion() {
+    table.callWithHead(
+        head -> {
+          List<String> checks = listChecks(head.orElse(null));
+          if (!checks.isEmpty()) {
+            checker.checkVersion(proposeVersion(), checks);
+          }
+          return checks;
+        });
+  }
+
+  /** Writes the version that a commit on the current one would publish. It ignores conflicts. */
+  public VersionChecker.Proposal proposeVersion() {
+    List<RangeRecord> ranges = recoverAllRanges();
+    CommitBase base =
+        table.callWithHead(
+            head -> CommitBase.read(job, stateMachine.readState(), head.orElse(null)));
+    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
+    StagingReader.getWideParallelism(job).forEach(listRequests(candidate), Runnable::run);
+    return writeProposal(candidate, base);
+  }
+
+  /** A catalog table has no metadata file of the candidate, and cleanup can delete any other's. */
+  private VersionChecker.Proposal writeProposal(
+      VersionBuilder.Candidate candidate, CommitBase base) {
+    Location file =
+        table.getLayout().getProposal(job.getId(), table.getEnvironment().generateUuid());
+    table.writeFile(file, candidate.metadataEncoder().apply(file));
+    return new VersionChecker.Proposal(file, base.getVersion());
+  }
+
+  private List<String> listChecks(@Nullable TableHead head) {
+    return TableLayout.isInspection(job.getId())
+        ? List.of()
+        : Stream.concat(
+                jobChecks.stream(),
+                TableProperties.listChecks(
+                    Optional.ofNullable(head), job.getPlan().properties(), job.getPlan().mode())
+                    .stream())
+            .toList();
+  }
+
+  private void refuseChecks(VersionChecker.Proposal unused, List<String> checks) {
+    throw StagewriteException.ofInvalidInput(
+        "Commit of job '%s' refused: table %s has the stored checks %s, which this writer cannot run. Commit it with: stagewrite job commit --table %2$s --job-id %1$s",
+        job.getId(), table.getLocation(), checks);
+  }
+
   /** Commits on the base version of the plan, as {@link #commitJob(long, Consumer)} does. */
   public CommitResult commitJob() {
     return commitJob(job.getPlan().baseVersion());
@@ -235,7 +299,15 @@ public final class Committer {
    *     JOB_ABORTED; or OUTCOME_UNKNOWN, which another call resolves. Nothing is ever deleted.
    */
   public CommitResult commitJob(long baseVersion, Consumer<CommitResult> onVisible) {
+    if (TableLayout.isInspection(job.getId())) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' only reads its table, and cannot be committed", job.getId());
+    }
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
+      if (prepared != null && !listChecks(prepared.head()).isEmpty()) {
+        // A failed check would be repeated on a fresh head.
+        continue;
+      }
       PhaseTimer timer = new PhaseTimer();
       JobStateMachine.Observation observation =
           prepared != null
@@ -402,6 +474,11 @@ public final class Committer {
     StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
     timer.addField("requestCount", requests.size());
     timer.endPhase("write");
+    List<String> checks = listChecks(head);
+    if (!checks.isEmpty()) {
+      checker.checkVersion(writeProposal(candidate, base), checks);
+      timer.endPhase("check");
+    }
     return candidate;
   }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -42,7 +43,8 @@ final class VersionBuilder {
       Map<Location, Supplier<byte[]>> files,
       PointerUpdate update,
       CommitResult result,
-      String tableUuid) {}
+      String tableUuid,
+      Function<Location, byte[]> metadataEncoder) {}
 
   private VersionBuilder() {}
 
@@ -144,7 +146,8 @@ final class VersionBuilder {
                 deleteManifests,
                 StateReconciler.encodeProperty(base.openState().state())));
     files.putAll(prepared.files());
-    return new Candidate(files, prepared.update(), result, editor.getTableUuid());
+    return new Candidate(
+        files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
   }
 
   private static FileRemover createRemover(

@@ -3,6 +3,7 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,7 +23,24 @@ public final class TableProperties {
   private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
+  private static final String CHECK_PREFIX = PREFIX + "check.";
+
   private TableProperties() {}
+
+  /**
+   * Returns the SQL of the checks that a commit with the property {@code changes} must pass. A
+   * compaction changes no row, and has none.
+   */
+  public static List<String> listChecks(
+      Optional<TableHead> head, Map<String, String> changes, WriteMode mode) {
+    Map<String, String> checks =
+        new TreeMap<>(head.map(found -> found.metadata().properties()).orElse(Map.of()));
+    checks.putAll(changes);
+    checks
+        .entrySet()
+        .removeIf(check -> !check.getKey().startsWith(CHECK_PREFIX) || check.getValue().isEmpty());
+    return mode == WriteMode.COMPACT ? List.of() : List.copyOf(checks.values());
+  }
 
   /** Refuses a change that no commit could apply. An empty value removes its property. */
   public static void checkChanges(Map<String, String> changes) {
@@ -43,8 +61,12 @@ public final class TableProperties {
       if (!value.matches("(?i)|true|false")) {
         throw createRefusal(key, value, "expected true or false");
       }
-    } else if (key.startsWith(PREFIX)) {
-      throw createRefusal(key, value, "the key is unknown; expected " + DELTA_ENCODINGS);
+    } else if (key.startsWith(PREFIX)
+        && (!key.startsWith(CHECK_PREFIX) || key.equals(CHECK_PREFIX))) {
+      throw createRefusal(
+          key,
+          value,
+          "the key is unknown; expected " + CHECK_PREFIX + "NAME or " + DELTA_ENCODINGS);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -81,6 +82,7 @@ public final class JobInspector {
     Map<String, JobState> states = listStates();
     Optional<TableHead> head = table.findHead();
     return states.entrySet().stream()
+        .filter(entry -> !TableLayout.isInspection(entry.getKey()) || !entry.getValue().hasEnded())
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().openedAtMillis()))
         .map(
             entry ->

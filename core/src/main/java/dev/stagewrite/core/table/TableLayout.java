@@ -17,6 +17,9 @@ import java.util.regex.Pattern;
  * @param filePrefixOfDirectory returns the prefix for {@code data} or {@code metadata}
  */
 public record TableLayout(Location root, Function<String, Location> filePrefixOfDirectory) {
+  /** Starts the id of each job that only reads the table. */
+  public static final String INSPECTION_JOB_PREFIX = "stagewrite-inspection-";
+
   private static final String METADATA_SUFFIX = ".metadata.json";
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
@@ -163,5 +166,15 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
   /** Returns the key of a job's profile. */
   public Location getProfile(String jobId) {
     return getJobPrefix(jobId).resolve("profile");
+  }
+
+  /** Returns the metadata file of a version that a job's checks read. */
+  public Location getProposal(String jobId, String uuid) {
+    return getJobPrefix(jobId).resolve("proposals").resolve(uuid + ".json");
+  }
+
+  /** Returns whether a job only reads the table, for a check, a query or a verification. */
+  public static boolean isInspection(String jobId) {
+    return jobId.startsWith(INSPECTION_JOB_PREFIX);
   }
 }

@@ -89,6 +89,13 @@ public final class CorrectionPlanner {
     return new CorrectionPlanner(table, engine, request, sqlPlanner).defineJob(head);
   }
 
+  /** Returns whether a stage belongs to the user's query, whose stages precede all others. */
+  public static boolean isQueryStage(StagePlan stage) {
+    return stage.listScans().stream()
+        .map(ScanSource::inputName)
+        .noneMatch(Set.of(BASE, CorrectionStages.RESULT_NAME)::contains);
+  }
+
   private JobDefinition defineJob(Optional<TableHead> head) {
     RowCondition condition =
         request.where() == null ? null : RowCondition.parse(engine, request.where());

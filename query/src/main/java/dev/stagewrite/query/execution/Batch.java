@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * stage. Each phase may run on another thread. Only the compute phase needs a processor, and only
  * the other two wait for the store.
  */
-public final class Batch implements AutoCloseable {
+public final class Batch implements RunnableBatch {
   private final BatchRunner runner;
   private final BatchTask task;
   private final BatchComputation computation;
@@ -54,6 +54,7 @@ public final class Batch implements AutoCloseable {
   /**
    * Returns the stored size of the rows that only this batch of its stage reads, or an estimate.
    */
+  @Override
   public long getInputSizeBytes() {
     return task.description().equals(BatchDescription.EMPTY)
         ? task.getStage().estimatedInputBytes()
@@ -64,6 +65,7 @@ public final class Batch implements AutoCloseable {
    * Returns the size of the files that the compute phase has produced so far. Any thread may call
    * it.
    */
+  @Override
   public long getOutputSizeBytes() {
     return computation.getSink().getSizeBytes();
   }
@@ -71,6 +73,7 @@ public final class Batch implements AutoCloseable {
   /**
    * Returns the largest sampled size of the temporary files of the query. Any thread may call it.
    */
+  @Override
   public long getSpilledBytes() {
     return computation.getSpilledBytes();
   }
@@ -81,6 +84,7 @@ public final class Batch implements AutoCloseable {
   }
 
   /** Names the batch's input, for error messages. */
+  @Override
   public String describeInput() {
     return task.description().describeInput(task.getStage());
   }
@@ -91,6 +95,7 @@ public final class Batch implements AutoCloseable {
    *
    * @throws ExchangeLostException if their data is lost and this attempt is needed
    */
+  @Override
   public synchronized void fetchInput() {
     try {
       runPhase(Phase.FETCH, this::fetchSources);
@@ -126,6 +131,7 @@ public final class Batch implements AutoCloseable {
   }
 
   /** Runs the stage's query, encodes its rows, and frees the fetched input. */
+  @Override
   public synchronized void computeResult() {
     if (existingRecord == null) {
       runPhase(Phase.COMPUTE, () -> computation.computeResult(sources));
@@ -139,6 +145,7 @@ public final class Batch implements AutoCloseable {
    * @param beforeStaging runs after the files are written and before the record is
    * @return the record that won; empty if the job has ended
    */
+  @Override
   public synchronized Optional<Fragment> stageResult(Runnable beforeStaging) {
     if (existingRecord != null) {
       return Optional.of(existingRecord);
@@ -187,6 +194,7 @@ public final class Batch implements AutoCloseable {
   }
 
   /** Interrupts the query and makes all later phases fail. Any thread may call it. */
+  @Override
   public void cancel() {
     isCancelled = true;
     computation.cancel();

@@ -1,5 +1,8 @@
 package dev.stagewrite.query.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -52,6 +55,10 @@ public final class InputResolver {
     this.locator = new InputLocator(environment);
   }
 
+  static String formatCsvAttachmentName(String inputName) {
+    return "csv-" + Digests.computeSha256(inputName.getBytes(UTF_8)) + ".parquet";
+  }
+
   /** Returns the files that must be stored with the plan. */
   public Map<String, Payload> getAttachments() {
     Map<String, Payload> files = new TreeMap<>(attachments);
@@ -93,7 +100,7 @@ public final class InputResolver {
     List<ObjectInfo> files = content.files();
     if (isCsv) {
       synchronized (engine) {
-        String attachmentName = "csv-" + attachments.size() + ".parquet";
+        String attachmentName = formatCsvAttachmentName(name);
         CsvSource source =
             new CsvSource(environment.store(), engine, options, files, attachmentName);
         attachments.put(attachmentName, source.getContent());

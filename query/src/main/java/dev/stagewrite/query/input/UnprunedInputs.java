@@ -25,26 +25,35 @@ public final class UnprunedInputs {
     entries = InputInventory.find(job).map(InputInventory::inputs).orElse(Map.of());
   }
 
-  /** Returns empty for CSV, which is never pruned, and for an input that has no inventory. */
+  /** Opens an input by its name in any letter case. Returns empty if the inventory lacks it. */
   public Optional<InputSource> openInput(String name) {
-    InputInventory.Entry entry = entries.get(name);
-    if (entry == null
-        || (entry.snapshotId() == null
-            && entry.files().stream().allMatch(file -> CsvSource.isCsv(file.location())))) {
+    String storedName =
+        entries.keySet().stream().filter(name::equalsIgnoreCase).findAny().orElse(name);
+    InputInventory.Entry entry = entries.get(storedName);
+    if (entry == null) {
       return Optional.empty();
     }
     Environment environment = job.getTable().getEnvironment();
+    if (entry.files().stream().anyMatch(file -> CsvSource.isCsv(file.location()))) {
+      return environment
+          .store()
+          .headObject(job.getAttachment(InputResolver.formatCsvAttachmentName(storedName)))
+          .map(
+              rows ->
+                  new ParquetSource(
+                      environment, name, List.of(), List.of(rows), ReadOptions.DEFAULT));
+    }
     List<Location> locations =
         Json.decodeValue(
                 job.getPlan().options().getOrDefault("inputs", "{}").getBytes(UTF_8),
                 JsonNode.class)
-            .path(name)
+            .path(storedName)
             .valueStream()
             .map(
                 location ->
                     Json.MAPPER.convertValue(location, Location.class).removeTrailingSlash())
             .toList();
-    if (entry.snapshotId() == null) {
+    if (!entry.files().isEmpty()) {
       return Optional.of(
           new ParquetSource(
               environment,
@@ -58,8 +67,11 @@ public final class UnprunedInputs {
                   column -> false)));
     }
     TableMetadata metadata = new InputLocator(environment).locateInput(name, locations).metadata();
-    Snapshot snapshot = metadata == null ? null : metadata.snapshot(entry.snapshotId());
-    if (metadata == null || snapshot == null) {
+    Snapshot snapshot =
+        metadata == null || entry.snapshotId() == null
+            ? null
+            : metadata.snapshot(entry.snapshotId());
+    if (metadata == null || (snapshot == null && entry.snapshotId() != null)) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' read snapshot %d of input '%s', which %s no longer has",
           job.getId(), entry.snapshotId(), name, locations);

@@ -41,7 +41,9 @@ final class CommitHistory {
     states.forEach(
         (jobId, state) -> {
           CommitResult result = state.result();
-          if (result == null) {
+          if (result == null
+              || (table.isInCatalog()
+                  && !StateReconciler.belongsToTable(state, Optional.of(head)))) {
             return;
           }
           try {

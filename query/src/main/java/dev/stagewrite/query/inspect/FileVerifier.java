@@ -7,7 +7,6 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
@@ -15,6 +14,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares data files with their manifest entries, and sums their rows. Thread-safe. */
 final class FileVerifier {
   private final Environment environment;
+  private final Path scratchRoot;
   private final Schema schema;
   private final List<Schema> allSchemas;
   private final MetricsVerifier metricsVerifier;
@@ -48,8 +49,13 @@ final class FileVerifier {
 
   /** A file is read with {@code schema}, and was written with one of {@code allSchemas}. */
   FileVerifier(
-      Environment environment, Schema schema, List<Schema> allSchemas, Consumer<String> problems) {
+      Environment environment,
+      Path scratchRoot,
+      Schema schema,
+      List<Schema> allSchemas,
+      Consumer<String> problems) {
     this.environment = environment;
+    this.scratchRoot = scratchRoot;
     this.schema = schema;
     this.allSchemas = allSchemas;
     this.metricsVerifier = new MetricsVerifier(schema);
@@ -64,7 +70,7 @@ final class FileVerifier {
             schema,
             List.of(new InputFile(file.location(), file.sizeBytes(), null)));
     try (FetchedInput fetched =
-        new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
+        new InputFetcher(environment, scratchRoot)
             .fetchInput(
                 input, input.listColumnNames(), unused -> Optional.of(verifyFooter(file)))) {
       try {

@@ -2,6 +2,7 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
@@ -34,6 +35,11 @@ final class QueryRerun {
   private QueryRerun() {}
 
   static RowChecksum computeChecksum(Job job, List<Column> columns) {
+    WriteMode mode = job.getPlan().mode();
+    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has mode %s, and no query to run again", job.getId(), mode.getOptionValue());
+    }
     QueryPlan plan = QueryPlan.of(job);
     UnprunedInputs unprunedInputs = new UnprunedInputs(job);
     InputFetcher fetcher =

@@ -20,8 +20,12 @@ public record QueryResult(
     List<Column> columns, List<Map<String, @Nullable Object>> rows, boolean isTruncated) {
   /** Runs one SELECT statement and reads at most {@code rowLimit} rows. */
   static QueryResult read(Engine engine, String sql, int rowLimit) {
+    return read(engine, sql, engine.describeQuery(Sql.formatSubquery(sql)), rowLimit);
+  }
+
+  /** As above, for a statement that returns {@code columns} or their text. */
+  static QueryResult read(Engine engine, String sql, List<Column> columns, int rowLimit) {
     String source = Sql.formatSubquery(sql);
-    List<Column> columns = engine.describeQuery(source);
     List<Map<String, @Nullable Object>> rows =
         engine.query(
             "SELECT CAST(COLUMNS(*) AS VARCHAR) " + source + " LIMIT " + (rowLimit + 1L),

@@ -1,35 +1,42 @@
 package dev.stagewrite.query.inspect;
 
-import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.Inspection;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.Session;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.iceberg.Schema;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a SELECT over one table version on this machine. The table is visible as {@code t} and under
+ * Runs a SELECT over one table version in this process. The table is visible as {@code t} and under
  * its last path segment.
  */
-public final class TableQuery {
+public final class TableQuery implements QueryEvaluator {
   /** The number of rows that a query returns unless another limit is given. */
   public static final int DEFAULT_ROW_LIMIT = 10_000;
-
-  private static final Pattern TRY_PATTERN = Pattern.compile("\\btry\\b");
 
   private final Environment environment;
 
@@ -45,77 +52,84 @@ public final class TableQuery {
   }
 
   /** Returns the first {@code rowLimit} rows. A null {@code version} is the current one. */
-  public QueryResult runQuery(Location table, @Nullable Long version, String sql, int rowLimit) {
-    if (rowLimit < 0) {
-      throw StagewriteException.ofInvalidInput(
-          "The row limit must not be negative, but is %d", rowLimit);
+  public QueryResult runQuery(Location location, @Nullable Long version, String sql, int rowLimit) {
+    Table table = Table.at(environment, location);
+    return runQuery(
+        Inspection.ofVersion(table.loadHead().getSnapshot(version).sequenceNumber(), rowLimit)
+            .toRequest(table, sql),
+        null);
+  }
+
+  /** Returns the inspection of the result of a job that is staged or published. */
+  public static Inspection inspectJob(Table table, String jobId, int rowLimit) {
+    Optional<JobState> outcome = new JobInspector(table).findOutcome(jobId);
+    if (outcome.isEmpty()) {
+      return Inspection.ofProposal(
+          jobId, new Committer(Job.load(table, jobId)).proposeVersion(), rowLimit);
     }
-    TableHead head = Table.at(environment, table).loadHead();
+    long version = Committer.getOutcome(jobId, outcome.get()).version();
+    TableHead head = table.loadHead();
+    Snapshot parent =
+        Optional.ofNullable(head.getSnapshot(version).parentId())
+            .map(head.metadata()::snapshot)
+            .orElse(null);
+    return new Inspection(
+        null,
+        version,
+        jobId,
+        parent == null ? Job.load(table, jobId).getPlan().baseVersion() : parent.sequenceNumber(),
+        rowLimit);
+  }
+
+  @Override
+  public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+    InspectedVersion version = InspectedVersion.of(environment, request);
+    Session session = version.getSession();
+    // A planning process is killed at twice its heap, so the engine must spill before that.
+    try (Engine engine =
+        session.openEngine(
+            EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot())
+                .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
+      Map<String, InputSource> sources = version.openSources(engine, request.sql());
+      return new LocalQuery(environment, engine, request.sql(), sources)
+          .runQuery(
+              () ->
+                  QueryPlan.parsePlan(
+                      new QueryPlanner(environment)
+                          .defineQuery(request, session, sources)
+                          .producer()),
+              version.getRowLimit(),
+              sizeLimitBytes);
+    }
+  }
+
+  @Override
+  public QueryResult readStagedRows(QueryRequest request) {
+    Job job = Job.load(Table.at(environment, request.table()), request.jobId());
+    List<Column> columns =
+        List.of(
+            Json.decodeValue(
+                environment
+                    .store()
+                    .readObject(job.getAttachment(InspectionPlanner.COLUMNS_ATTACHMENT)),
+                Column[].class));
     PinnedInput input =
-        new IcebergSource(
-                environment,
-                PinnedInput.TABLE_NAME,
-                table,
-                head.metadata(),
-                head.getSnapshot(version))
-            .pinInput(List.of());
-    try (Engine engine = new Engine(EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()))) {
-      return queryFiles(engine, table, input, sql, rowLimit);
-    }
-  }
-
-  /** Runs a query over files that were written for {@code schema}. */
-  QueryResult queryFiles(
-      Engine engine,
-      Location table,
-      Schema schema,
-      List<InputFile> files,
-      String sql,
-      int rowLimit) {
-    return queryFiles(
-        engine, table, PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, files), sql, rowLimit);
-  }
-
-  private QueryResult queryFiles(
-      Engine engine, Location table, PinnedInput input, String sql, int rowLimit) {
-    // Invalid SQL fails here, before anything is fetched.
-    queryColumns(engine, table, input.withFiles(List.of()), Set.of(), sql, 0);
-    // A guess is safe, because reading a column that was not fetched is an error, except inside
-    // TRY.
-    String foldedSql = sql.toLowerCase(Locale.ROOT);
-    Set<String> namedColumns =
-        input.listColumnNames().stream()
-            .filter(
-                name ->
-                    TRY_PATTERN.matcher(foldedSql).find()
-                        || foldedSql.contains(name.toLowerCase(Locale.ROOT)))
-            .collect(Collectors.toSet());
-    try {
-      return queryColumns(engine, table, input, namedColumns, sql, rowLimit);
-    } catch (StagewriteException e) {
-      if (!FetchedInput.isUnfetchedColumnFailure(e)) {
-        throw e;
-      }
-      return queryColumns(engine, table, input, input.listColumnNames(), sql, rowLimit);
-    }
-  }
-
-  private QueryResult queryColumns(
-      Engine engine,
-      Location table,
-      PinnedInput input,
-      Set<String> columnNames,
-      String sql,
-      int rowLimit) {
-    try (FetchedInput fetched =
-        new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
-            .fetchInput(input, columnNames)) {
-      try {
-        fetched.attachView(engine, table.getName());
-        return QueryResult.read(engine, sql, rowLimit);
-      } catch (StagewriteException e) {
-        throw fetched.explainFailure(e);
-      }
+        PinnedInput.ofIceberg(
+            PinnedInput.TABLE_NAME,
+            job.getSpec().schema(),
+            new Committer(job)
+                .listStagedFiles().stream()
+                    .map(file -> new InputFile(file.location(), file.sizeBytes(), null))
+                    .toList());
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);
+        FetchedInput rows =
+            new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
+                .fetchInput(input, input.listColumnNames())) {
+      return QueryResult.read(
+          engine,
+          rows.getSelectSql(),
+          columns,
+          Objects.requireNonNull(request.inspection()).rowLimit());
     }
   }
 }

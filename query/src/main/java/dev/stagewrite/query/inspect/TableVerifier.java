@@ -1,42 +1,31 @@
 package dev.stagewrite.query.inspect;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.ManifestDescriptor;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.Inspection;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.inspect.FileVerifier.RecordedFile;
-import java.util.ArrayList;
-import java.util.Iterator;
+import dev.stagewrite.query.inspect.ManifestVerifier.Findings;
+import dev.stagewrite.query.inspect.ManifestVerifier.Slice;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +33,18 @@ import org.jspecify.annotations.Nullable;
  * file.
  */
 public final class TableVerifier {
-  private static final int REPORTED_PROBLEM_COUNT = 100;
-
   private final Environment environment;
+  private final @Nullable InspectionCluster cluster;
 
+  /** Creates a verifier that reads every file in this process. */
   public TableVerifier(Environment environment) {
+    this(environment, null);
+  }
+
+  /** Creates a verifier that lets {@code cluster}, if there is one, read a large table. */
+  public TableVerifier(Environment environment, @Nullable InspectionCluster cluster) {
     this.environment = environment;
+    this.cluster = cluster;
   }
 
   /**
@@ -65,7 +60,8 @@ public final class TableVerifier {
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     // Before the head, which must then include every job that had committed.
     Map<String, JobState> states =
-        readMetadata(() -> new JobInspector(table).listStates(), problems::add).orElse(Map.of());
+        ManifestVerifier.readMetadata(() -> new JobInspector(table).listStates(), problems::add)
+            .orElse(Map.of());
     TableHead head = CommitHistory.loadHead(table);
     CommitHistory.checkHistory(table, states, head, problems::add);
     Snapshot snapshot = head.getSnapshot(version);
@@ -84,34 +80,33 @@ public final class TableVerifier {
                 PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns())
             : null;
 
-    FileVerifier verifier =
-        new FileVerifier(environment, schema, head.metadata().schemas(), problems::add);
-    Location jobPrefix = table.getLayout().getDataPrefix().resolve(jobId);
-    Map<Location, Long> fileSizes = new ConcurrentHashMap<>();
-    Map<Boolean, RowChecksum> rowsByOrigin = new ConcurrentHashMap<>();
-    forEachFile(
-        streamRecordedFiles(head.metadata(), snapshot, problems::add).iterator(),
-        (engine, file) -> {
-          if (fileSizes.put(file.location(), file.sizeBytes()) != null) {
-            problems.add(file.location() + " is listed twice");
-          }
-          rowsByOrigin.merge(
-              jobPrefix.relativize(file.location()).isPresent(),
-              verifier.verifyFile(engine, file),
-              RowChecksum::addRows);
-        });
-    RowChecksum jobRows = rowsByOrigin.getOrDefault(true, RowChecksum.EMPTY);
-    RowChecksum allRows = jobRows.addRows(rowsByOrigin.getOrDefault(false, RowChecksum.EMPTY));
+    Inspection inspection =
+        new Inspection(null, snapshot.sequenceNumber(), shouldRerun ? jobId : null, 0, 0);
+    ManifestVerifier verifier =
+        new ManifestVerifier(new InspectedVersion(environment, location, inspection));
+    List<Slice> slices =
+        verifier.listSlices(Runtime.getRuntime().availableProcessors(), problems::add);
+    long sizeBytes = slices.stream().mapToLong(Slice::sizeBytes).sum();
+    QueryRequest request = inspection.toRequest(table, "");
+    Findings findings =
+        (cluster != null && sizeBytes > cluster.getMinimumSizeBytes()
+                ? cluster.runJob(
+                    request, () -> VerificationBatch.readFindings(Job.load(table, request.jobId())))
+                : verifyLocally(verifier, slices))
+            .stream().reduce(Findings.ofProblems(List.of()), Findings::addFindings);
+    RowChecksum jobRows = findings.resultRows();
+    RowChecksum allRows = findings.allRows();
+    boolean areFilesIntact = problems.isEmpty() && findings.problemCount() == 0;
 
     String recordedRowCount = snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
-    if (problems.isEmpty() && !String.valueOf(allRows.rowCount()).equals(recordedRowCount)) {
+    if (areFilesIntact && !String.valueOf(allRows.rowCount()).equals(recordedRowCount)) {
       problems.add(
           "The files have rowCount="
               + allRows.rowCount()
               + "; the snapshot states "
               + recordedRowCount);
     }
-    if (problems.isEmpty() && expectedRows != null && !expectedRows.equals(jobRows)) {
+    if (areFilesIntact && expectedRows != null && !expectedRows.equals(jobRows)) {
       problems.add(
           String.format(
               Locale.ROOT,
@@ -122,99 +117,43 @@ public final class TableVerifier {
               expectedRows.rowCount(),
               expectedRows.formatHashSum()));
     }
+    findings = findings.addFindings(Findings.ofProblems(problems));
     return new VerificationReport(
         location,
         snapshot.sequenceNumber(),
-        fileSizes.size(),
-        fileSizes.values().stream().mapToLong(Long::longValue).sum(),
+        slices.stream().mapToLong(slice -> slice.endIndex() - slice.firstIndex()).sum(),
+        sizeBytes,
         allRows.rowCount(),
         allRows.formatHashSum(),
         expectedRows == null
             ? null
             : new VerificationReport.Rerun(
                 jobId, expectedRows.rowCount(), expectedRows.formatHashSum()),
-        problems.size(),
-        problems.stream().sorted().limit(REPORTED_PROBLEM_COUNT).toList());
+        findings.problemCount(),
+        findings.problems());
   }
 
-  /** Holds the entries of one manifest at a time. */
-  private Stream<RecordedFile> streamRecordedFiles(
-      TableMetadata metadata, Snapshot snapshot, Consumer<String> problems) {
-    return readMetadata(
-            () -> SnapshotFiles.readManifestList(environment.store(), snapshot), problems)
-        .orElse(List.of())
-        .stream()
-        .flatMap(
-            manifest ->
-                readMetadata(() -> readManifestEntries(metadata, snapshot, manifest), problems)
-                    .orElse(List.of())
-                    .stream());
-  }
-
-  private List<RecordedFile> readManifestEntries(
-      TableMetadata metadata, Snapshot snapshot, ManifestDescriptor manifest) {
-    byte[] content = environment.store().readObject(manifest.location());
-    DataFileChecksums checksums =
-        DataFileChecksums.read(environment.store(), manifest.location(), content);
-    PartitionSpec spec =
-        metadata
-            .spec(manifest.specId())
-            .toUnbound()
-            .bind(IcebergSource.getSchema(metadata, snapshot), true);
-    List<RecordedFile> files = new ArrayList<>();
-    SnapshotFiles.forEachLiveFile(
-        manifest,
-        content,
-        spec,
-        file ->
-            files.add(
-                new RecordedFile(
-                    Location.parse(file.location()),
-                    file.fileSizeInBytes(),
-                    checksums.getCrc32c(file),
-                    spec,
-                    FileMetrics.ofDataFile(file, spec))));
-    return files;
-  }
-
-  private static <T> Optional<T> readMetadata(Supplier<T> reader, Consumer<String> problems) {
+  private List<Findings> verifyLocally(ManifestVerifier verifier, List<Slice> slices) {
+    Path scratchRoot = ScratchDirectory.getDefaultRoot();
+    Queue<Engine> idleEngines = new ConcurrentLinkedQueue<>();
     try {
-      return Optional.of(reader.get());
-    } catch (RuntimeException e) {
-      if (StagewriteException.getCodeOf(e) == ErrorCode.STORE_UNAVAILABLE) {
-        throw e;
-      }
-      problems.accept(StagewriteException.describeFailure(e));
-      return Optional.empty();
-    }
-  }
-
-  private void forEachFile(Iterator<RecordedFile> files, BiConsumer<Engine, RecordedFile> action) {
-    AtomicBoolean isStopped = new AtomicBoolean();
-    Supplier<Optional<RecordedFile>> nextFile =
-        () -> {
-          synchronized (files) {
-            return !isStopped.get() && files.hasNext()
-                ? Optional.of(files.next())
-                : Optional.empty();
-          }
-        };
-    environment
-        .parallelism()
-        .forEachIndex(
-            Runtime.getRuntime().availableProcessors(),
-            slot -> {
-              Optional<RecordedFile> file = nextFile.get();
-              if (file.isEmpty()) {
-                return;
-              }
-              try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
-                for (; file.isPresent(); file = nextFile.get()) {
-                  action.accept(engine, file.get());
+      return environment
+          .parallelism()
+          .limitTo(Runtime.getRuntime().availableProcessors())
+          .map(
+              slices,
+              slice -> {
+                Engine engine =
+                    Objects.requireNonNullElseGet(
+                        idleEngines.poll(), () -> new Engine(scratchRoot, 1));
+                try {
+                  return verifier.verifySlice(engine, scratchRoot, slice);
+                } finally {
+                  idleEngines.add(engine);
                 }
-              } finally {
-                isStopped.set(true);
-              }
-            });
+              });
+    } finally {
+      idleEngines.forEach(Engine::close);
+    }
   }
 }

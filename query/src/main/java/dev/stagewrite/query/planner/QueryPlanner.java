@@ -8,7 +8,6 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.SortOrderAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
@@ -23,23 +22,20 @@ import dev.stagewrite.query.correction.CorrectionPlanner;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineVersion;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.estimate.InputSampler;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.input.CsvSource;
-import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.ReadOptions;
+import dev.stagewrite.query.inspect.InspectionPlanner;
 import dev.stagewrite.query.output.OutputTypes;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.relation.ExpressionFactory;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +107,9 @@ public final class QueryPlanner {
 
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
+    if (request.inspection() != null) {
+      return InspectionPlanner.defineJob(environment, request, slotCount);
+    }
     checkInputNames(request);
     request.checkMode();
     Session session = new Session(request.timeZone(), environment.clock().millis());
@@ -135,6 +134,15 @@ public final class QueryPlanner {
         });
   }
 
+  /** Plans the request's SQL over {@code sources}, as if its table did not exist. */
+  public JobDefinition defineQuery(
+      QueryRequest request, Session session, Map<String, InputSource> sources) {
+    return engineCache.useEngine(
+        session,
+        sources.keySet(),
+        engine -> defineJob(request, Optional.empty(), session, engine, sources));
+  }
+
   private JobDefinition defineJob(
       QueryRequest request,
       Optional<TableHead> head,
@@ -151,6 +159,7 @@ public final class QueryPlanner {
             request.csvOptions(),
             new ReadOptions(keepsNanoseconds, column -> false));
     Map<String, InputSource> sources = resolver.openInputs(request.inputs());
+    Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
@@ -164,9 +173,7 @@ public final class QueryPlanner {
     if (request.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       SchemaAssigner.checkTimeZone(table, request.mode(), request.parseTimeZone());
     }
-    request
-        .checks()
-        .forEach(check -> bindCheck(session, request.table(), table.parseSpec().schema(), check));
+    CheckBinder.bindChecks(request, session, head, table.parseSpec().schema(), allSources);
     PartitionSpec spec = table.parseSpec();
     String sortBy = request.sortBy();
     SortOrder sortOrder =
@@ -250,24 +257,6 @@ public final class QueryPlanner {
             settings.sizing(),
             graph.checkInputs(context.inputs().values()));
     return StageGraph.of(plan, graph.batches(), isAdaptive);
-  }
-
-  /**
-   * Refuses an invalid check before any batch runs; it would prevent the job from ever committing.
-   */
-  private void bindCheck(Session session, Location table, Schema schema, String check) {
-    Path scratchRoot = PlanningEngineCache.chooseScratchRoot();
-    try (Engine engine = session.openEngine(scratchRoot, 1);
-        FetchedInput result =
-            new InputFetcher(environment, scratchRoot)
-                .fetchInput(
-                    PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()), Set.of())) {
-      result.attachView(engine, table.getName());
-      engine.describeQuery(Sql.formatSubquery(check));
-    } catch (StagewriteException e) {
-      throw new StagewriteException(
-          e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
-    }
   }
 
   private static void checkCsvHeaders(

@@ -15,13 +15,17 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,6 +72,12 @@ class InspectionTest {
           .forEach(index -> runner.runBatch(index, () -> {}));
     }
     return job;
+  }
+
+  private Committer createCheckingCommitter(Job job) {
+    Committer committer = new Committer(job);
+    CheckRunner.enableChecks(job, committer, query, null);
+    return committer;
   }
 
   private void publishJob(QueryRequest request) {
@@ -174,12 +184,12 @@ class InspectionTest {
             createRequest("passing", SQL)
                 .withChecks(
                     List.of("FROM t WHERE total < 0", "SELECT 1 FROM t HAVING count(*) <> 30")));
-    StagedResultChecker.checkStagedResult(passing, new Committer(passing));
+    createCheckingCommitter(passing).checkVersion();
     Job failing =
         stageJob(
             createRequest("failing", SQL)
                 .withChecks(List.of("FROM t WHERE total < 0", "FROM t WHERE id = 29")));
-    assertThatThrownBy(() -> StagedResultChecker.checkStagedResult(failing, new Committer(failing)))
+    assertThatThrownBy(() -> createCheckingCommitter(failing).commitJob())
         .hasMessageContainingAll("'failing'", "id = 29", "\"total\":\"14.50\"")
         .extracting(StagewriteException::getCodeOf)
         .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
@@ -206,6 +216,123 @@ class InspectionTest {
         .singleElement()
         .asString()
         .contains("'lost'", "'third'");
+  }
+
+  @Test
+  void checkReadsInputsTheBaseAndTheVersionAsItWouldBePublished() throws IOException {
+    publishJob(createRequest("first", "SELECT id FROM events WHERE id < 10"));
+    Location totals =
+        Location.of(Files.writeString(root.resolve("totals.csv"), "name,row_count\nall,30\n"));
+    String counts =
+        "SELECT [(SELECT count(*) FROM T), (SELECT count(*) FROM base), (SELECT count(*) FROM \"in voices\"), (SELECT count(*) FROM Events), (SELECT row_count FROM totals)] AS counts";
+    Job job =
+        stageJob(
+            QueryRequest.of(
+                    "second",
+                    table,
+                    "SELECT id FROM events WHERE id >= 25",
+                    Map.of(
+                        "events",
+                        List.of(Location.of(root.resolve("events"))),
+                        "totals",
+                        List.of(totals)))
+                .withMode(WriteMode.APPEND)
+                .withChecks(List.of(counts + " WHERE counts <> [5, 10, 15, 30, 30]")));
+    Supplier<QueryResult> readCounts =
+        () ->
+            query.runQuery(
+                TableQuery.inspectJob(job.getTable(), "second", 1)
+                    .toRequest(job.getTable(), counts),
+                null);
+    assertThat(readCounts.get().rows()).containsExactly(Map.of("counts", "[5, 10, 15, 30, 30]"));
+    createCheckingCommitter(job).commitJob();
+    assertThat(readCounts.get().rows()).containsExactly(Map.of("counts", "[5, 10, 15, 30, 30]"));
+  }
+
+  @Test
+  void storedCheckBindsEveryWriterAndRunsAgainOnANewHead() {
+    String key = "stagewrite.check.unique";
+    createCheckingCommitter(
+            stageJob(
+                createRequest("first", "SELECT id FROM events")
+                    .withProperties(
+                        Map.of(
+                            key, "SELECT id FROM \"in voices\" GROUP BY id HAVING count(*) > 1"))))
+        .commitJob();
+    assertThatThrownBy(() -> stageJob(createRequest("wrong-table", "SELECT 1 AS other")))
+        .hasMessageContaining("Cannot run the check");
+    Job loser =
+        stageJob(createRequest("loser", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND));
+    Job winner =
+        stageJob(createRequest("winner", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND));
+    assertThatThrownBy(new Committer(loser)::commitJob)
+        .hasMessageContaining("this writer cannot run");
+
+    Committer overtaken = new Committer(loser);
+    CheckRunner.enableChecks(
+        loser,
+        overtaken,
+        new QueryEvaluator() {
+          @Override
+          public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+            createCheckingCommitter(winner).commitJob();
+            return query.runLocally(request, sizeLimitBytes);
+          }
+
+          @Override
+          public QueryResult readStagedRows(QueryRequest request) {
+            return query.readStagedRows(request);
+          }
+        },
+        null);
+    assertThatThrownBy(overtaken::commitJob).hasMessageContaining("{\"id\":99}");
+    publishJob(
+        createRequest("unchecked", "SELECT id FROM events")
+            .withMode(WriteMode.APPEND)
+            .withProperties(Map.of(key, "")));
+    assertThat(verifier.verifyTable(table, null, false).rowCount()).isEqualTo(61);
+  }
+
+  @Test
+  void queryReadsOnlyTheFilesThatItNeeds() throws IOException {
+    for (int day = 0; day < 3; day++) {
+      publishJob(
+          createRequest(
+                  "day-" + day,
+                  "SELECT " + day + " AS day, md5(range::VARCHAR) AS note FROM range(30000)")
+              .withMode(WriteMode.APPEND));
+    }
+    assertThat(query.runQuery(table, null, "SELECT max(day) AS day FROM t LIMIT 1").rows())
+        .containsExactly(Map.of("day", 2L));
+    assertThat(query.runQuery(table, null, "SELECT day FROM t ORDER BY day DESC LIMIT 1").rows())
+        .containsExactly(Map.of("day", 2L));
+    Path lastFile = listFiles(".parquet").get(2);
+    byte[] content = Files.readAllBytes(lastFile);
+    Arrays.fill(content, 4, content.length / 2, (byte) 0);
+    Files.write(lastFile, content);
+    assertThatThrownBy(() -> query.runQuery(table, null, "SELECT max(md5(note)) FROM t"))
+        .hasMessageContaining("day-2");
+    assertThat(query.runQuery(table, null, "FROM t LIMIT 5").rows()).hasSize(5);
+    assertThat(query.runQuery(table, null, "FROM t").isTruncated()).isTrue();
+    assertThat(
+            query
+                .runQuery(
+                    table,
+                    null,
+                    "SELECT count(*) AS n FROM t a JOIN t b USING (note) WHERE a.day = 0 AND b.day = 1")
+                .rows())
+        .containsExactly(Map.of("n", 30_000L));
+  }
+
+  @Test
+  void rerunOfUpsertIgnoresTheRowsThatItKept() {
+    publishJob(createRequest("first", "SELECT id, 1 AS fee FROM events"));
+    QueryRequest upsert =
+        createRequest("upsert", "SELECT id, 2 AS fee FROM events WHERE id < 4")
+            .withUpsertKeys(List.of("id"));
+    JobRunner.runJob(new QueryPlanner(environment).openJob(upsert).job(), root, 1);
+    VerificationReport report = verifier.verifyTable(table, null, true).requireValid();
+    assertThat(List.of(report.rowCount(), report.rerun().rowCount())).containsExactly(30L, 4L);
   }
 
   @Test

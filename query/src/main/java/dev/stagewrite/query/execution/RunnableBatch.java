@@ -1,0 +1,32 @@
+package dev.stagewrite.query.execution;
+
+import dev.stagewrite.core.job.Fragment;
+import java.util.Optional;
+
+/** One attempt of a batch, as a worker runs it: fetch, compute and stage, in this order. */
+public interface RunnableBatch extends AutoCloseable {
+  long getInputSizeBytes();
+
+  /** Returns the bytes that it has produced so far. Thread-safe. */
+  long getOutputSizeBytes();
+
+  long getSpilledBytes();
+
+  /** Names the input for messages. */
+  String describeInput();
+
+  /** Reads what computing needs, without a slot. */
+  void fetchInput();
+
+  /** Computes, in a slot. */
+  void computeResult();
+
+  /** Returns the record that won; empty if the job has ended. */
+  Optional<Fragment> stageResult(Runnable beforeStaging);
+
+  /** Makes the running phase and all later ones fail. Thread-safe. */
+  void cancel();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,135 @@
+package dev.stagewrite.query.inspect;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.Inspection;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.input.IcebergSource;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.UnprunedInputs;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.Session;
+import dev.stagewrite.query.planner.CheckBinder;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot of an {@link Inspection}, and the tables that its SQL can read. */
+final class InspectedVersion {
+  private final Table table;
+  private final Inspection inspection;
+  private final TableMetadata metadata;
+  private final Snapshot snapshot;
+  private final @Nullable Job job;
+  private final Predicate<Location> resultFilter;
+
+  InspectedVersion(Environment environment, Location location, Inspection inspection) {
+    this.table = Table.at(environment, location);
+    this.inspection = inspection;
+    Location file = inspection.metadataFile();
+    metadata =
+        file == null
+            ? CommitHistory.loadHead(table).metadata()
+            : Table.parseMetadata(file, table.getStore().readObject(file));
+    snapshot =
+        inspection.version() == null
+            ? metadata.currentSnapshot()
+            : findSnapshot(inspection.version());
+    job = inspection.jobId() == null ? null : Job.load(table, inspection.jobId());
+    resultFilter = job == null ? dataFile -> false : ResultFiles.createFilter(job);
+  }
+
+  static InspectedVersion of(Environment environment, QueryRequest request) {
+    return new InspectedVersion(
+        environment, request.table(), Objects.requireNonNull(request.inspection()));
+  }
+
+  private Snapshot findSnapshot(long version) {
+    return metadata.snapshots().stream()
+        .filter(candidate -> candidate.sequenceNumber() == version)
+        .findAny()
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Table %s has no version %d", table.getLocation(), version));
+  }
+
+  Table getTable() {
+    return table;
+  }
+
+  TableMetadata getMetadata() {
+    return metadata;
+  }
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  Schema getSchema() {
+    return IcebergSource.getSchema(metadata, snapshot);
+  }
+
+  boolean isResultFile(Location file) {
+    return resultFilter.test(file);
+  }
+
+  int getRowLimit() {
+    return inspection.rowLimit();
+  }
+
+  /** Returns the time zone and the clock of the job's query, if there is one. */
+  Session getSession() {
+    return job != null && job.getPlan().producer().has("sql")
+        ? QueryPlan.of(job).session()
+        : new Session(QueryRequest.DEFAULT_TIME_ZONE, table.getEnvironment().clock().millis());
+  }
+
+  /** Opens the tables that {@code sql} names. */
+  Map<String, InputSource> openSources(Engine engine, String sql) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(PlanJson.parseSql(engine, sql).findValuesAsText("table_name"));
+    Map<String, InputSource> sources = new TreeMap<>();
+    names.forEach(name -> openSource(name).ifPresent(source -> sources.put(name, source)));
+    return sources;
+  }
+
+  private Optional<InputSource> openSource(String name) {
+    boolean isResult = name.equalsIgnoreCase(PinnedInput.TABLE_NAME);
+    if (isResult && job != null && job.getPlan().mode() != WriteMode.DELETE) {
+      return Optional.of(new FilteredSource(openSnapshot(name, snapshot), resultFilter));
+    }
+    if (isResult || name.equalsIgnoreCase(table.getLocation().getName())) {
+      return Optional.of(openSnapshot(name, snapshot));
+    }
+    if (job == null) {
+      return Optional.empty();
+    }
+    Optional<InputSource> input = new UnprunedInputs(job).openInput(name);
+    if (input.isPresent() || !name.equalsIgnoreCase(CheckBinder.BASE_NAME)) {
+      return input;
+    }
+    return Optional.of(
+        openSnapshot(
+            name, inspection.baseVersion() == 0 ? null : findSnapshot(inspection.baseVersion())));
+  }
+
+  private InputSource openSnapshot(String name, @Nullable Snapshot selected) {
+    return new IcebergSource(table.getEnvironment(), name, table.getLocation(), metadata, selected);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.stagewrite.query.inspect;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.planner.QueryPlanner;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Defines the job of an {@link Inspection}. */
+public final class InspectionPlanner {
+  /** The columns of the query. The job itself writes their text, which every type has. */
+  static final String COLUMNS_ATTACHMENT = "columns";
+
+  private InspectionPlanner() {}
+
+  /** Defines the job of a request that has an inspection. */
+  public static JobDefinition defineJob(
+      Environment environment, QueryRequest request, int slotCount) {
+    if (!TableLayout.isInspection(request.jobId())) {
+      throw StagewriteException.ofInvalidInput(
+          "The id of an inspection must start with '%s'", TableLayout.INSPECTION_JOB_PREFIX);
+    }
+    InspectedVersion version = InspectedVersion.of(environment, request);
+    if (request.sql().isEmpty()) {
+      return VerificationBatch.defineJob(
+          version, Objects.requireNonNull(request.inspection()), slotCount);
+    }
+    try (Engine engine = version.getSession().openEngine(ScratchDirectory.getDefaultRoot(), 1)) {
+      String sql = SelectStatement.parse(engine, request.sql()).sql();
+      Map<String, InputSource> sources = version.openSources(engine, sql);
+      List<Column> columns =
+          new LocalQuery(environment, engine, sql, sources).describeResult().columns();
+      JobDefinition job =
+          new QueryPlanner(environment, slotCount)
+              .defineQuery(
+                  request.withSql(
+                      "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s) LIMIT %s)"
+                          .formatted(sql, version.getRowLimit() + 1L)),
+                  version.getSession(),
+                  sources);
+      return new JobDefinition(
+          job.mode(),
+          job.definition(),
+          true,
+          true,
+          job.stages(),
+          job.producer(),
+          Map.of(COLUMNS_ATTACHMENT, Payload.of(Json.encodeValue(columns))),
+          Map.of());
+    }
+  }
+}

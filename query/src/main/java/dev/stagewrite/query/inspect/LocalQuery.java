@@ -1,0 +1,196 @@
+package dev.stagewrite.query.inspect;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.StagePlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One SELECT on one engine, over local copies of the files and columns that it needs. */
+final class LocalQuery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalQuery.class);
+
+  /** Reading fewer bytes takes less time than planning which to skip. */
+  private static final long MINIMUM_PRUNED_BYTES = 1_000_000;
+
+  private static final int FILE_COUNT_FACTOR = 8;
+
+  private final Environment environment;
+  private final Engine engine;
+  private final String sql;
+  private final Map<String, InputSource> sources;
+  private final Map<String, Set<String>> columnsRead = new HashMap<>();
+  private final Map<String, Set<List<InputFilter>>> scanFilters = new HashMap<>();
+
+  LocalQuery(Environment environment, Engine engine, String sql, Map<String, InputSource> sources) {
+    this.environment = environment;
+    this.engine = engine;
+    this.sql = EngineGuards.rewriteSql(engine, sql);
+    this.sources = sources;
+    engine.execute(EngineGuards.formatSettings(this.sql, List.of()));
+  }
+
+  /** Runs the query over empty tables. Invalid SQL fails here, before anything is fetched. */
+  QueryResult describeResult() {
+    return readRows(
+        sources.entrySet().stream()
+            .map(
+                source ->
+                    PinnedInput.ofParquet(
+                        source.getKey(), source.getValue().getColumns(), List.of()))
+            .toList(),
+        1);
+  }
+
+  /** Returns empty if the query needs files of more than {@code sizeLimitBytes}. */
+  Optional<QueryResult> runQuery(Supplier<QueryPlan> planner, int rowLimit, long sizeLimitBytes) {
+    boolean isAggregate = !describeResult().rows().isEmpty();
+    if (sources.values().stream().mapToLong(InputSource::sumSizeBytes).sum()
+        > Math.min(sizeLimitBytes, MINIMUM_PRUNED_BYTES)) {
+      collectScans(planner);
+    }
+    List<PinnedInput> inputs = sources.keySet().stream().map(this::pinInput).toList();
+    OptionalLong sqlLimit =
+        isAggregate || inputs.size() != 1 ? OptionalLong.empty() : findRowLocalLimit();
+    for (int fileCount = 1;
+        sqlLimit.isPresent() && fileCount < inputs.get(0).files().size();
+        fileCount *= FILE_COUNT_FACTOR) {
+      PinnedInput prefix = inputs.get(0).withFiles(inputs.get(0).files().subList(0, fileCount));
+      if (prefix.sumSizeBytes() > sizeLimitBytes) {
+        return Optional.empty();
+      }
+      QueryResult result = readRows(List.of(prefix), rowLimit);
+      if (result.isTruncated() || result.rows().size() == sqlLimit.getAsLong()) {
+        return Optional.of(result);
+      }
+    }
+    return inputs.stream().mapToLong(PinnedInput::sumSizeBytes).sum() > sizeLimitBytes
+        ? Optional.empty()
+        : Optional.of(readRows(inputs, rowLimit));
+  }
+
+  private void collectScans(Supplier<QueryPlan> planner) {
+    try {
+      for (StagePlan stage : planner.get().stages()) {
+        for (ScanSource scan : stage.listScans()) {
+          columnsRead
+              .computeIfAbsent(scan.inputName(), name -> new HashSet<>())
+              .addAll(scan.columns());
+          scanFilters
+              .computeIfAbsent(scan.inputName(), name -> new HashSet<>())
+              .add(scan.filters());
+        }
+      }
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      LOGGER.debug("The query is valid, but not as a job, so it reads every file", e);
+    }
+  }
+
+  /** Returns the files that any scan of the table needs, in their order. */
+  private PinnedInput pinInput(String name) {
+    InputSource source = Objects.requireNonNull(sources.get(name));
+    List<PinnedInput> scans =
+        scanFilters.getOrDefault(name, Set.of(List.of())).stream().map(source::pinInput).toList();
+    if (scans.size() == 1) {
+      return scans.get(0);
+    }
+    Set<Location> locations =
+        scans.stream()
+            .flatMap(scan -> scan.files().stream())
+            .map(InputFile::location)
+            .collect(Collectors.toSet());
+    return new FilteredSource(source, locations::contains).pinInput(List.of());
+  }
+
+  /**
+   * Returns the most rows of a query whose result over more files only has more rows at its end.
+   */
+  private OptionalLong findRowLocalLimit() {
+    JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
+    boolean isRowLocal =
+        PlanJson.getType(query.path("from_table")).equals("BASE_TABLE")
+            && query.path("aggregate_handling").asText().equals("STANDARD_HANDLING")
+            && Stream.of("group_sets", "having", "sample", "subquery", "map")
+                .allMatch(field -> query.findValues(field).stream().allMatch(JsonNode::isEmpty))
+            && !query.findValuesAsText("class").contains("WINDOW")
+            && query.findValuesAsText("function_name").stream()
+                .noneMatch(name -> name.matches("(?i)unnest|unlist|.*_table|generate_subscripts"));
+    JsonNode modifiers = query.path("modifiers");
+    if (isRowLocal && modifiers.isEmpty()) {
+      return OptionalLong.of(Long.MAX_VALUE);
+    }
+    JsonNode limit = modifiers.path(0);
+    return isRowLocal
+            && modifiers.size() == 1
+            && PlanJson.getType(limit).equals("LIMIT_MODIFIER")
+            && !limit.has("offset")
+            && !limit.path("limit_type").asText().contains("PERCENT")
+        ? OptionalLong.of(limit.at("/limit/literal/text").asLong(Long.MAX_VALUE))
+        : OptionalLong.empty();
+  }
+
+  /** This engine may read a column that a stage would not, which is an error outside TRY. */
+  private QueryResult readRows(List<PinnedInput> inputs, int rowLimit) {
+    try {
+      return readColumns(
+          inputs, sql.matches("(?is).*\\btry\\b.*") ? Map.of() : columnsRead, rowLimit);
+    } catch (StagewriteException e) {
+      if (!FetchedInput.isUnfetchedColumnFailure(e)) {
+        throw e;
+      }
+      return readColumns(inputs, Map.of(), rowLimit);
+    }
+  }
+
+  private QueryResult readColumns(
+      List<PinnedInput> inputs, Map<String, Set<String>> columns, int rowLimit) {
+    InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
+    List<FetchedInput> copies = new ArrayList<>();
+    try {
+      for (PinnedInput input : inputs) {
+        copies.add(
+            fetcher.fetchInput(input, columns.getOrDefault(input.name(), input.listColumnNames())));
+      }
+      copies.forEach(copy -> copy.attachView(engine));
+      return QueryResult.read(engine, sql, rowLimit);
+    } catch (StagewriteException e) {
+      throw copies.stream()
+          .map(copy -> copy.explainFailure(e))
+          .filter(cause -> !cause.equals(e))
+          .findFirst()
+          .orElse(e);
+    } finally {
+      copies.forEach(FetchedInput::close);
+    }
+  }
+}

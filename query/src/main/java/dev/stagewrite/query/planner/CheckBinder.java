@@ -1,0 +1,71 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.analysis.BoundQuery;
+import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.input.InputSource;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.Session;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.iceberg.Schema;
+
+/** Refuses an invalid check before any batch runs; it would prevent the job from committing. */
+public final class CheckBinder {
+  /** The name under which a check sees the version that the job would replace. */
+  public static final String BASE_NAME = "base";
+
+  private CheckBinder() {}
+
+  static void bindChecks(
+      QueryRequest request,
+      Session session,
+      Optional<TableHead> head,
+      Schema schema,
+      Map<String, InputSource> inputs) {
+    List<String> checks = new ArrayList<>(request.checks());
+    checks.addAll(TableProperties.listChecks(head, request.properties(), request.mode()));
+    if (checks.isEmpty()) {
+      return;
+    }
+    Map<String, List<Column>> schemas = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    schemas.put(PinnedInput.TABLE_NAME, toColumns(schema));
+    schemas.put(request.table().getName(), toColumns(schema));
+    Map<String, InputSource> visibleInputs = new HashMap<>(inputs);
+    visibleInputs.keySet().removeIf(schemas::containsKey);
+    visibleInputs.forEach((name, source) -> schemas.put(name, source.getColumns()));
+    schemas.putIfAbsent(
+        BASE_NAME, toColumns(head.map(found -> found.metadata().schema()).orElse(schema)));
+    for (String check : checks) {
+      try (Engine engine = session.openEngine(PlanningEngineCache.chooseScratchRoot(), 1)) {
+        SelectStatement statement = SelectStatement.parse(engine, check);
+        new BoundQuery(
+                engine,
+                statement.withSql(EngineGuards.rewriteSql(engine, statement.sql())),
+                schemas)
+            .findColumnsRead()
+            .forEach(
+                (name, columns) ->
+                    Optional.ofNullable(visibleInputs.get(name))
+                        .ifPresent(input -> input.checkColumns(columns)));
+      } catch (StagewriteException e) {
+        throw new StagewriteException(
+            e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private static List<Column> toColumns(Schema schema) {
+    return PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns();
+  }
+}
