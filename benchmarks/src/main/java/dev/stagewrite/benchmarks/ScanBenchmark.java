@@ -1,0 +1,131 @@
+package dev.stagewrite.benchmarks;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+import java.util.Comparator;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.FetchedInput;
+import java.nio.file.Files;
+import java.util.function.Function;
+import dev.stagewrite.query.input.scan.FunctionScan;
+import java.io.IOException;
+import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.input.InputResolver;
+import java.util.List;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import java.util.Locale;
+import dev.stagewrite.core.storage.Location;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.engine.Sql;
+import java.util.stream.Stream;
+import java.lang.management.ThreadMXBean;
+
+/** Compares the CPU time of the two Parquet readers on single files of the query suites. */
+@Command(
+    name = "scan",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark scan --data .cache/suites/scale-0.2")
+public final class ScanBenchmark implements Callable<Integer> {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final String REVENUE = "sum(l_extendedprice * (1 - l_discount))";
+
+  /** A filter is a column, an operator and values, separated by spaces. */
+  private record Scan(String name, String directory, String selectList, List<String> filters) {}
+
+  private static final List<Scan> SCANS =
+      List.of(
+          new Scan("q1", "tpch/lineitem", "l_returnflag, l_linestatus, sum(l_quantity), avg(l_tax), " + REVENUE, List.of("l_shipdate LE 1998-09-02")),
+          new Scan("q3", "tpch/lineitem", "sum(l_orderkey), " + REVENUE, List.of("l_shipdate GT 1995-03-15")),
+          new Scan("q6", "tpch/lineitem", REVENUE, List.of("l_shipdate GE 1994-01-01", "l_shipdate LT 1995-01-01", "l_discount GE 0.05", "l_discount LE 0.07", "l_quantity LT 24")),
+          new Scan("q9", "tpch/lineitem", "sum(l_orderkey), sum(l_partkey), sum(l_suppkey), sum(l_quantity), " + REVENUE, List.of()),
+          new Scan("q12", "tpch/lineitem", "l_shipmode, sum(l_orderkey), count_if(l_shipdate < l_commitdate)", List.of("l_shipmode IN MAIL SHIP", "l_receiptdate GE 1994-01-01", "l_receiptdate LT 1995-01-01")),
+          new Scan("q13", "tpch/orders", "sum(o_custkey), count_if(o_comment LIKE '%special%requests%')", List.of()),
+          new Scan("q14", "tpch/lineitem", "sum(l_partkey), " + REVENUE, List.of("l_shipdate GE 1995-09-01", "l_shipdate LT 1995-10-01")),
+          new Scan("deliveries", "nightly/events", "origin, service_level, sum(shipment_id), max(event_time)", List.of("event_type EQ DELIVERED")),
+          new Scan("charges", "nightly/events", "sum(customer_id), sum(charge_amount)", List.of()),
+          new Scan("payloads", "nightly/events", "sum(length(payload)), max(terminal || event_type), sum(event_id)", List.of()));
+
+  @Option(names = "--data", description = "The inputs that the suite benchmark generated for one scale.")
+  private Path dataDirectory = Path.of(".cache/suites/scale-1.0");
+
+  @Option(names = "--runs", description = "Runs of each reader, alternately. The median is printed.")
+  private int runCount = 21;
+
+  @Option(names = "--codec", description = "Rewrites each file with this codec first, such as snappy.")
+  private @Nullable String codec;
+
+  private final Environment environment = Environment.of(new LocalObjectStore());
+
+  /** Runs the benchmark. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new ScanBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1); ScanFunction function = new ScanFunction(engine)) {
+      for (Scan scan : SCANS) {
+        measureScan(engine, function, scan);
+      }
+    }
+    return 0;
+  }
+
+  private Path chooseFile(Engine engine, Scan scan) throws IOException {
+    try (Stream<Path> paths = Files.list(dataDirectory.resolve(scan.directory()))) {
+      Path file = paths.max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow();
+      if (codec == null) {
+        return file;
+      }
+      Path copy = Files.copy(file, engine.getDirectory().resolve(scan.name() + ".parquet"));
+      engine.execute("COPY (FROM %1$s) TO %1$s (COMPRESSION %2$s, ROW_GROUP_SIZE 1048576)".formatted(Sql.quoteLiteral(copy), Sql.quoteLiteral(codec)));
+      return copy;
+    }
+  }
+
+  private void measureScan(Engine engine, ScanFunction function, Scan scan) throws IOException {
+    List<InputFilter> filters =
+        scan.filters().stream().map(text -> List.of(text.split(" ")))
+            .map(words -> new InputFilter(words.get(0), InputFilter.Operator.valueOf(words.get(1)), words.subList(2, words.size()))).toList();
+    String suffix = ") WHERE " + InputFilter.combineFilters(InputFilter.Operator.AND, filters).formatCondition() + " GROUP BY ALL) AS result ORDER BY 1";
+    Function<String, List<String>> query = rows -> engine.query("SELECT result::VARCHAR FROM (SELECT " + scan.selectList() + " FROM (" + rows + suffix, row -> row.getString(1));
+    PinnedInput input = new InputResolver(environment, engine).openInput("t", List.of(Location.of(chooseFile(engine, scan)))).pinInput(filters);
+    input = input.withColumns(input.columns().stream().filter(column -> (scan.selectList() + suffix).contains(column.name())).toList());
+    InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
+    long[][] nanos = new long[2][runCount];
+    for (int run = 0; run < runCount; run++) {
+      try (FetchedInput fetched = fetcher.fetchInput(input, input.listColumnNames())) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        List<String> expected = query.apply(fetched.getSelectSql());
+        nanos[0][run] = THREADS.getCurrentThreadCpuTime() - startNanos;
+        FunctionScan functionScan = FunctionScan.findScan(fetched, List.of()).orElse(null);
+if (functionScan == null) {
+System.out.println(scan.name() + " is not supported by the scan function");
+return;
+}
+        List<String> actual = new ArrayList<>();
+        function.runWithFile(functionScan.file(), functionScan.filters(), () -> actual.addAll(query.apply(functionScan.formatSelect())));
+        nanos[1][run] = THREADS.getCurrentThreadCpuTime() - startNanos - nanos[0][run];
+        if (!actual.equals(expected)) {
+          throw new IllegalStateException("The readers differ on " + scan.name());
+        }
+      }
+    }
+    Stream.of(nanos).forEach(Arrays::sort);
+    double duckDbMillis = nanos[0][runCount / 2] / 1e6;
+    double functionMillis = nanos[1][runCount / 2] / 1e6;
+    System.out.printf(Locale.ROOT, "%-12s duckdb=%6.1f ms  function=%6.1f ms  ratio=%.2f%n", scan.name(), duckDbMillis, functionMillis, functionMillis / duckDbMillis);
+  }
+}
