@@ -1,35 +1,35 @@
 package dev.stagewrite.benchmarks;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
-import java.util.Comparator;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
-import java.nio.file.Files;
-import java.util.function.Function;
-import dev.stagewrite.query.input.scan.FunctionScan;
-import java.io.IOException;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.InputResolver;
-import java.util.List;
-import dev.stagewrite.core.storage.LocalObjectStore;
-import java.util.Locale;
-import dev.stagewrite.core.storage.Location;
-import java.lang.management.ManagementFactory;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
-import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.engine.Sql;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Compares the CPU time of the two Parquet readers on single files of the query suites. */
 @Command(
@@ -46,25 +46,78 @@ public final class ScanBenchmark implements Callable<Integer> {
 
   private static final List<Scan> SCANS =
       List.of(
-          new Scan("q1", "tpch/lineitem", "l_returnflag, l_linestatus, sum(l_quantity), avg(l_tax), " + REVENUE, List.of("l_shipdate LE 1998-09-02")),
-          new Scan("q3", "tpch/lineitem", "sum(l_orderkey), " + REVENUE, List.of("l_shipdate GT 1995-03-15")),
-          new Scan("q6", "tpch/lineitem", REVENUE, List.of("l_shipdate GE 1994-01-01", "l_shipdate LT 1995-01-01", "l_discount GE 0.05", "l_discount LE 0.07", "l_quantity LT 24")),
-          new Scan("q9", "tpch/lineitem", "sum(l_orderkey), sum(l_partkey), sum(l_suppkey), sum(l_quantity), " + REVENUE, List.of()),
-          new Scan("q12", "tpch/lineitem", "l_shipmode, sum(l_orderkey), count_if(l_shipdate < l_commitdate)", List.of("l_shipmode IN MAIL SHIP", "l_receiptdate GE 1994-01-01", "l_receiptdate LT 1995-01-01")),
-          new Scan("q13", "tpch/orders", "sum(o_custkey), count_if(o_comment LIKE '%special%requests%')", List.of()),
-          new Scan("q14", "tpch/lineitem", "sum(l_partkey), " + REVENUE, List.of("l_shipdate GE 1995-09-01", "l_shipdate LT 1995-10-01")),
-          new Scan("deliveries", "nightly/events", "origin, service_level, sum(shipment_id), max(event_time)", List.of("event_type EQ DELIVERED")),
+          new Scan(
+              "q1",
+              "tpch/lineitem",
+              "l_returnflag, l_linestatus, sum(l_quantity), avg(l_tax), " + REVENUE,
+              List.of("l_shipdate LE 1998-09-02")),
+          new Scan(
+              "q3",
+              "tpch/lineitem",
+              "sum(l_orderkey), " + REVENUE,
+              List.of("l_shipdate GT 1995-03-15")),
+          new Scan(
+              "q6",
+              "tpch/lineitem",
+              REVENUE,
+              List.of(
+                  "l_shipdate GE 1994-01-01",
+                  "l_shipdate LT 1995-01-01",
+                  "l_discount GE 0.05",
+                  "l_discount LE 0.07",
+                  "l_quantity LT 24")),
+          new Scan(
+              "q9",
+              "tpch/lineitem",
+              "sum(l_orderkey), sum(l_partkey), sum(l_suppkey), sum(l_quantity), " + REVENUE,
+              List.of()),
+          new Scan(
+              "q12",
+              "tpch/lineitem",
+              "l_shipmode, sum(l_orderkey), count_if(l_shipdate < l_commitdate)",
+              List.of(
+                  "l_shipmode IN MAIL SHIP",
+                  "l_receiptdate GE 1994-01-01",
+                  "l_receiptdate LT 1995-01-01")),
+          new Scan(
+              "q13",
+              "tpch/orders",
+              "sum(o_custkey), count_if(o_comment LIKE '%special%requests%')",
+              List.of()),
+          new Scan(
+              "q14",
+              "tpch/lineitem",
+              "sum(l_partkey), " + REVENUE,
+              List.of("l_shipdate GE 1995-09-01", "l_shipdate LT 1995-10-01")),
+          new Scan(
+              "deliveries",
+              "nightly/events",
+              "origin, service_level, sum(shipment_id), max(event_time)",
+              List.of("event_type EQ DELIVERED")),
           new Scan("charges", "nightly/events", "sum(customer_id), sum(charge_amount)", List.of()),
-          new Scan("payloads", "nightly/events", "sum(length(payload)), max(terminal || event_type), sum(event_id)", List.of()));
+          new Scan(
+              "payloads",
+              "nightly/events",
+              "sum(length(payload)), max(terminal || event_type), sum(event_id)",
+              List.of()));
 
-  @Option(names = "--data", description = "The inputs that the suite benchmark generated for one scale.")
+  @Option(
+      names = "--data",
+      description = "The inputs that the suite benchmark generated for one scale.")
   private Path dataDirectory = Path.of(".cache/suites/scale-1.0");
 
-  @Option(names = "--runs", description = "Runs of each reader, alternately. The median is printed.")
+  @Option(
+      names = "--runs",
+      description = "Runs of each reader, alternately. The median is printed.")
   private int runCount = 21;
 
-  @Option(names = "--codec", description = "Rewrites each file with this codec first, such as snappy.")
+  @Option(
+      names = "--codec",
+      description = "Rewrites each file with this codec first, such as snappy.")
   private @Nullable String codec;
+
+  @Option(names = "--scans", description = "A regular expression for the names of the scans.")
+  private String namePattern = ".*";
 
   private final Environment environment = Environment.of(new LocalObjectStore());
 
@@ -75,9 +128,12 @@ public final class ScanBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1); ScanFunction function = new ScanFunction(engine)) {
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);
+        ScanFunction function = new ScanFunction(engine)) {
       for (Scan scan : SCANS) {
-        measureScan(engine, function, scan);
+        if (scan.name().matches(namePattern)) {
+          measureScan(engine, function, scan);
+        }
       }
     }
     return 0;
@@ -90,19 +146,46 @@ public final class ScanBenchmark implements Callable<Integer> {
         return file;
       }
       Path copy = Files.copy(file, engine.getDirectory().resolve(scan.name() + ".parquet"));
-      engine.execute("COPY (FROM %1$s) TO %1$s (COMPRESSION %2$s, ROW_GROUP_SIZE 1048576)".formatted(Sql.quoteLiteral(copy), Sql.quoteLiteral(codec)));
+      engine.execute(
+          "COPY (FROM %1$s) TO %1$s (COMPRESSION %2$s, ROW_GROUP_SIZE 1048576)"
+              .formatted(Sql.quoteLiteral(copy), Sql.quoteLiteral(codec)));
       return copy;
     }
   }
 
   private void measureScan(Engine engine, ScanFunction function, Scan scan) throws IOException {
     List<InputFilter> filters =
-        scan.filters().stream().map(text -> List.of(text.split(" ")))
-            .map(words -> new InputFilter(words.get(0), InputFilter.Operator.valueOf(words.get(1)), words.subList(2, words.size()))).toList();
-    String suffix = ") WHERE " + InputFilter.combineFilters(InputFilter.Operator.AND, filters).formatCondition() + " GROUP BY ALL) AS result ORDER BY 1";
-    Function<String, List<String>> query = rows -> engine.query("SELECT result::VARCHAR FROM (SELECT " + scan.selectList() + " FROM (" + rows + suffix, row -> row.getString(1));
-    PinnedInput input = new InputResolver(environment, engine).openInput("t", List.of(Location.of(chooseFile(engine, scan)))).pinInput(filters);
-    input = input.withColumns(input.columns().stream().filter(column -> (scan.selectList() + suffix).contains(column.name())).toList());
+        scan.filters().stream()
+            .map(text -> List.of(text.split(" ")))
+            .map(
+                words ->
+                    new InputFilter(
+                        words.get(0),
+                        InputFilter.Operator.valueOf(words.get(1)),
+                        words.subList(2, words.size())))
+            .toList();
+    String suffix =
+        ") WHERE "
+            + InputFilter.combineFilters(InputFilter.Operator.AND, filters).formatCondition()
+            + " GROUP BY ALL) AS result ORDER BY 1";
+    Function<String, List<String>> query =
+        rows ->
+            engine.query(
+                "SELECT result::VARCHAR FROM (SELECT "
+                    + scan.selectList()
+                    + " FROM ("
+                    + rows
+                    + suffix,
+                row -> row.getString(1));
+    PinnedInput input =
+        new InputResolver(environment, engine)
+            .openInput("t", List.of(Location.of(chooseFile(engine, scan))))
+            .pinInput(filters);
+    input =
+        input.withColumns(
+            input.columns().stream()
+                .filter(column -> (scan.selectList() + suffix).contains(column.name()))
+                .toList());
     InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
     long[][] nanos = new long[2][runCount];
     for (int run = 0; run < runCount; run++) {
@@ -111,12 +194,15 @@ public final class ScanBenchmark implements Callable<Integer> {
         List<String> expected = query.apply(fetched.getSelectSql());
         nanos[0][run] = THREADS.getCurrentThreadCpuTime() - startNanos;
         FunctionScan functionScan = FunctionScan.findScan(fetched, List.of()).orElse(null);
-if (functionScan == null) {
-System.out.println(scan.name() + " is not supported by the scan function");
-return;
-}
+        if (functionScan == null) {
+          System.out.println(scan.name() + " is not supported by the scan function");
+          return;
+        }
         List<String> actual = new ArrayList<>();
-        function.runWithFile(functionScan.file(), functionScan.filters(), () -> actual.addAll(query.apply(functionScan.formatSelect())));
+        function.runWithFile(
+            functionScan.file(),
+            functionScan.filters(),
+            () -> actual.addAll(query.apply(functionScan.formatSelect())));
         nanos[1][run] = THREADS.getCurrentThreadCpuTime() - startNanos - nanos[0][run];
         if (!actual.equals(expected)) {
           throw new IllegalStateException("The readers differ on " + scan.name());
@@ -126,6 +212,12 @@ return;
     Stream.of(nanos).forEach(Arrays::sort);
     double duckDbMillis = nanos[0][runCount / 2] / 1e6;
     double functionMillis = nanos[1][runCount / 2] / 1e6;
-    System.out.printf(Locale.ROOT, "%-12s duckdb=%6.1f ms  function=%6.1f ms  ratio=%.2f%n", scan.name(), duckDbMillis, functionMillis, functionMillis / duckDbMillis);
+    System.out.printf(
+        Locale.ROOT,
+        "%-12s duckdb=%6.1f ms  function=%6.1f ms  ratio=%.2f%n",
+        scan.name(),
+        duckDbMillis,
+        functionMillis,
+        functionMillis / duckDbMillis);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,18 @@ public record Parallelism(Executor executor, int limit) {
     List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
     forEachIndex(items.size(), index -> results.set(index, function.apply(items.get(index))));
     return results;
+  }
+
+  /** Starts {@code task}. The returned supplier waits for its result, or throws its failure. */
+  public <T> Supplier<T> startTask(Supplier<T> task) {
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(task, executor);
+    return () -> {
+      try {
+        return result.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+    };
   }
 
   /** Returns an instance whose limit is at most {@code maximum}. */

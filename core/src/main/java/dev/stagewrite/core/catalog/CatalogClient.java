@@ -2,12 +2,15 @@ package dev.stagewrite.core.catalog;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -41,15 +44,23 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogClient {
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
-          "rest.client.connection-timeout-ms", "10000", "rest.client.socket-timeout-ms", "60000");
+          "rest.client.connection-timeout-ms",
+          "10000",
+          "rest.client.socket-timeout-ms",
+          "60000",
+          "header.X-Iceberg-Access-Delegation",
+          "vended-credentials");
 
   private record Connection(RESTClient client, ResourcePaths paths) {}
 
+  private final CredentialRoutes credentialRoutes;
+  private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
   private final String name;
   private final Map<String, String> properties;
   private @Nullable Connection connection;
 
-  CatalogClient(String name, Map<String, String> properties) {
+  CatalogClient(String name, Map<String, String> properties, CredentialRoutes credentialRoutes) {
+    this.credentialRoutes = credentialRoutes;
     this.name = name;
     this.properties = RESTUtil.merge(DEFAULT_PROPERTIES, properties);
   }
@@ -65,8 +76,27 @@ public final class CatalogClient {
 
   /**
    * Loads a table with all of its snapshots, or returns empty if the catalog has none of that name.
+   * Later requests for its files use the credentials that the catalog vends with it.
    */
   public Optional<LoadTableResponse> findTable(Location table) {
+    Optional<LoadTableResponse> response = requestTable(table);
+    response
+        .map(VendedCredentials::findGrants)
+        .orElse(Map.of())
+        .forEach(
+            (prefix, grant) -> {
+              credentialRoutes.putGrant(prefix, grant, () -> findTable(table));
+              tablesWithCredentials.add(table);
+            });
+    return response;
+  }
+
+  /** Returns whether the catalog has vended credentials for {@code table} to this process. */
+  public boolean hasCredentials(Location table) {
+    return tablesWithCredentials.contains(table);
+  }
+
+  private Optional<LoadTableResponse> requestTable(Location table) {
     return sendRequest(
         table,
         target -> {

@@ -2,6 +2,7 @@ package dev.stagewrite.core.catalog;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.Reader;
@@ -22,6 +23,7 @@ public final class Catalogs {
   public static final Catalogs NONE = of(Map.of());
 
   private final Supplier<Map<String, String>> configuration;
+  private final CredentialRoutes credentialRoutes = new CredentialRoutes();
   private final Map<String, CatalogClient> clients = new ConcurrentHashMap<>();
 
   private Catalogs(Supplier<Map<String, String>> configuration) {
@@ -50,6 +52,11 @@ public final class Catalogs {
     return clients.computeIfAbsent(table.getCatalogPath().get(0), this::createClient);
   }
 
+  /** Returns the credentials that these catalogs have vended for the tables loaded so far. */
+  public CredentialRoutes getCredentialRoutes() {
+    return credentialRoutes;
+  }
+
   private CatalogClient createClient(String name) {
     Map<String, String> properties =
         PropertyUtil.propertiesWithPrefix(configuration.get(), name + ".");
@@ -58,7 +65,7 @@ public final class Catalogs {
           "Catalog '%s' is not configured: set %s.uri in the properties file that %s names",
           name, name, FILE_VARIABLE);
     }
-    return new CatalogClient(name, properties);
+    return new CatalogClient(name, properties, credentialRoutes);
   }
 
   private static Map<String, String> readProperties(Path file) {

@@ -20,18 +20,28 @@ public final class ObjectStores {
    * Returns a store for local and S3 locations, with retries, configured by environment variables.
    */
   public static ObjectStore fromVariables(Map<String, String> variables) {
+    return fromVariables(variables, new CredentialRoutes());
+  }
+
+  /** As above, with other credentials for the prefixes of {@code routes}. */
+  public static ObjectStore fromVariables(Map<String, String> variables, CredentialRoutes routes) {
     List<Location> allowedLocations =
         Stream.of(variables.getOrDefault(ALLOWED_LOCATIONS_VARIABLE, "").split(","))
             .map(String::strip)
             .filter(text -> !text.isEmpty())
             .map(Location::parse)
             .toList();
-    ObjectStore store = createUnrestrictedStore(variables);
+    ObjectStore store = createUnrestrictedStore(variables, routes);
     return allowedLocations.isEmpty() ? store : new RestrictedObjectStore(store, allowedLocations);
   }
 
   /** As {@link #fromVariables}, for a node's own locations: it ignores the allowed locations. */
   public static ObjectStore createUnrestrictedStore(Map<String, String> variables) {
+    return createUnrestrictedStore(variables, new CredentialRoutes());
+  }
+
+  private static ObjectStore createUnrestrictedStore(
+      Map<String, String> variables, CredentialRoutes routes) {
     ObjectStore localStore = new LocalObjectStore();
     return new InterceptingObjectStore() {
       private volatile @Nullable ObjectStore s3Store;
@@ -46,33 +56,37 @@ public final class ObjectStores {
         if (location.isLocal()) {
           return request.apply(localStore);
         }
-        ObjectStore store = s3Store;
-        return request.apply(store != null ? store : createS3Store());
+        CredentialRoutes.Route route = routes.findRoute(location);
+        ObjectStore store = route == null ? s3Store : route.getStore(variables);
+        return request.apply(store != null ? store : createDefaultStore());
       }
 
       @Override
       public boolean isBalancedLocation(Location location, long ordinal) {
         ObjectStore store = s3Store;
-        return store == null || location.isLocal() || store.isBalancedLocation(location, ordinal);
+        return store == null
+            || location.isLocal()
+            || routes.findRoute(location) != null
+            || store.isBalancedLocation(location, ordinal);
       }
 
       // Created on first use, so that a local job needs no S3 settings.
-      private synchronized ObjectStore createS3Store() {
+      private synchronized ObjectStore createDefaultStore() {
         if (s3Store == null) {
-          S3Settings settings = S3Settings.fromVariables(variables);
-          SdkOptions options = SdkOptions.fromVariables(variables);
-          boolean isBundledStore =
-              S3Settings.findVariable(variables, "STAGEWRITE_S3_ENDPOINTS").isPresent()
-                  && !settings.endpoints().stream().allMatch(S3Settings::isAws)
-                  && options.equals(SdkOptions.DEFAULT);
-          s3Store =
-              new ConditionCheckingObjectStore(
-                  isBundledStore
-                      ? new S3ObjectStore(settings)
-                      : new SdkObjectStore(settings, options));
+          s3Store = createS3Store(variables, S3Settings.fromVariables(variables));
         }
         return s3Store;
       }
     };
+  }
+
+  static ObjectStore createS3Store(Map<String, String> variables, S3Settings settings) {
+    SdkOptions options = SdkOptions.fromVariables(variables);
+    boolean isBundledStore =
+        S3Settings.findVariable(variables, "STAGEWRITE_S3_ENDPOINTS").isPresent()
+            && !settings.endpoints().stream().allMatch(S3Settings::isAws)
+            && options.equals(SdkOptions.DEFAULT);
+    return new ConditionCheckingObjectStore(
+        isBundledStore ? new S3ObjectStore(settings) : new SdkObjectStore(settings, options));
   }
 }

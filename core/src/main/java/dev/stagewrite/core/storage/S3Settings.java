@@ -55,6 +55,11 @@ public record S3Settings(
 
   /** Reads the variables that docs/s3-api.md lists. */
   public static S3Settings fromVariables(Map<String, String> variables) {
+    return fromVariables(variables, readCredentials(variables));
+  }
+
+  static S3Settings fromVariables(
+      Map<String, String> variables, AwsCredentialsProvider credentials) {
     List<URI> endpoints =
         Stream.of(
                 findVariable(
@@ -72,7 +77,7 @@ public record S3Settings(
     return new S3Settings(
         endpoints,
         findVariable(variables, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1"),
-        readCredentials(variables),
+        credentials,
         findVariable(variables, "STAGEWRITE_TLS_CA").map(Path::of).orElse(null),
         Stream.of(UploadChecksum.values())
             .filter(value -> value.name().equalsIgnoreCase(checksum))

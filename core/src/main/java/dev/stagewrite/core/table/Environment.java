@@ -40,8 +40,9 @@ public record Environment(
 
   /** Returns the production environment for the store that the environment variables describe. */
   public static Environment fromVariables(Map<String, String> variables) {
-    return of(ObjectStores.fromVariables(variables))
-        .withCatalogs(Catalogs.fromVariables(variables));
+    Catalogs catalogs = Catalogs.fromVariables(variables);
+    return of(ObjectStores.fromVariables(variables, catalogs.getCredentialRoutes()))
+        .withCatalogs(catalogs);
   }
 
   /** Returns the production environment for {@code store}. */

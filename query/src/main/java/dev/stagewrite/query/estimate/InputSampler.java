@@ -6,6 +6,7 @@ import dev.stagewrite.query.input.FieldMapping;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.ValueRange;
+import dev.stagewrite.query.input.parquet.FooterCache;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.math.BigDecimal;
@@ -63,7 +64,7 @@ public final class InputSampler {
             .map(
                 sample,
                 file ->
-                    ParquetFooter.read(
+                    FooterCache.getFooter(
                         environment.store(), file.location(), file.etag(), file.sizeBytes()));
     double rowsPerByte =
         sample.isEmpty()

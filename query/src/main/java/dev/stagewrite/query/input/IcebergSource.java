@@ -95,6 +95,18 @@ public final class IcebergSource implements InputSource {
       Location location,
       TableMetadata metadata,
       @Nullable Snapshot snapshot) {
+    this(environment, name, location, metadata, snapshot, getSchema(metadata, snapshot), true);
+  }
+
+  /** Opens a snapshot with {@code schema}. Unless {@code keepsNanoseconds}, they are truncated. */
+  IcebergSource(
+      Environment environment,
+      String name,
+      Location location,
+      TableMetadata metadata,
+      @Nullable Snapshot snapshot,
+      Schema schema,
+      boolean keepsNanoseconds) {
     this.environment = environment;
     this.name = name;
     this.location = location;
@@ -105,8 +117,17 @@ public final class IcebergSource implements InputSource {
           "Table %s has Iceberg format version %d; versions 1 to %d are supported",
           location, metadata.formatVersion(), MAXIMUM_FORMAT_VERSION);
     }
-    schema = getSchema(metadata, snapshot);
-    columns = IcebergTypes.toColumns(schema);
+    this.schema = schema;
+    columns =
+        IcebergTypes.toColumns(schema).stream()
+            .map(
+                column ->
+                    keepsNanoseconds
+                        ? column
+                        : new Column(
+                            column.name(),
+                            SqlTypes.removeNanoseconds(SqlType.parse(column.type())).toString()))
+            .toList();
     if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
         < columns.size()) {
       throw StagewriteException.ofInvalidInput(
@@ -293,7 +314,11 @@ public final class IcebergSource implements InputSource {
             schema,
             IcebergNameMapping.readColumnIds(metadata, schema),
             findNestedPartitionIds(specs.values()),
-            deletes == null ? Map.of() : deletes.getEqualitySchemas()));
+            deletes == null ? Map.of() : deletes.getEqualitySchemas()),
+        location.isCatalogTable()
+                && environment.catalogs().getClient(location).hasCredentials(location)
+            ? location
+            : null);
   }
 
   private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {

@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.input.parquet.FileSelection;
+import dev.stagewrite.query.input.parquet.FooterCache;
 import dev.stagewrite.query.input.parquet.ParquetAssembler;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.io.IOException;
@@ -87,21 +88,16 @@ public final class InputFetcher {
       PinnedInput input,
       Set<String> columnNames,
       Function<InputFile, Optional<ParquetFooter>> footerReader) {
-    return fetchInput(input, columnNames, footerReader, WINDOW_FILE_COUNT);
-  }
-
-  /** Fetches with {@code footerReader}, and holds {@code windowFileCount} footers at a time. */
-  public FetchedInput fetchInput(
-      PinnedInput input,
-      Set<String> columnNames,
-      Function<InputFile, Optional<ParquetFooter>> footerReader,
-      int windowFileCount) {
+    Location table = input.credentialSource();
+    if (table != null && !environment.catalogs().getClient(table).hasCredentials(table)) {
+      environment.catalogs().getClient(table).findTable(table);
+    }
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     FileSelector selector = new FileSelector(input, fetched.getConversions());
     try {
-      for (int start = 0; start < input.files().size(); start += windowFileCount) {
+      for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
         List<InputFile> files =
-            input.files().subList(start, Math.min(start + windowFileCount, input.files().size()));
+            input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
         List<Optional<ParquetFooter>> footers =
             environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
         List<BitSet> bitmaps = DeletedRows.readBitmaps(this, input.withFiles(files));
@@ -144,7 +140,7 @@ public final class InputFetcher {
   }
 
   private ParquetFooter readFooter(InputFile file) {
-    return ParquetFooter.read(
+    return FooterCache.getFooter(
         environment.store(),
         file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()),
         file.etag(),

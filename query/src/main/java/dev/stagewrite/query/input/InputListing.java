@@ -21,8 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -38,21 +37,15 @@ public final class InputListing {
   private InputListing() {}
 
   static List<ObjectInfo> listFiles(Environment environment, String name, Location prefix) {
-    CompletableFuture<Void> ancestorCheck =
-        CompletableFuture.runAsync(
-            () -> TableDirectories.checkAncestors(environment, name, prefix),
-            environment.parallelism().executor());
+    Supplier<List<ObjectInfo>> listing =
+        environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
+    TableDirectories.checkAncestors(environment, name, prefix);
     if (prefix.isLocal()) {
       checkLinks(name, prefix.toPath());
     }
     Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
-    for (ObjectInfo object : ParallelListing.listObjects(environment, prefix)) {
+    for (ObjectInfo object : listing.get()) {
       objectsByPath.put(prefix.relativize(object.location()).orElse(""), object);
-    }
-    try {
-      ancestorCheck.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     UncommittedWrites writes = new UncommittedWrites(name, prefix, objectsByPath);
     List<ObjectInfo> files = new ArrayList<>();

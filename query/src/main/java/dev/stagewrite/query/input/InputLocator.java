@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -12,15 +13,18 @@ import dev.stagewrite.core.table.TableLayout;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what the locations of an input are: one Iceberg table, or files. Thread-safe. */
@@ -39,6 +43,10 @@ final class InputLocator {
     }
   }
 
+  /** What one location is: a table, else a file, else a prefix. */
+  private record Probe(
+      Optional<ObjectInfo> file, Optional<TableMetadata> metadata, Supplier<Duration> staleness) {}
+
   /** The staleness bound of listings counts from this call. */
   InputLocator(Environment environment) {
     this.environment = environment;
@@ -46,16 +54,13 @@ final class InputLocator {
 
   Content locateInput(String name, List<Location> givenLocations) {
     List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
-    List<Optional<ObjectInfo>> objects =
-        environment.parallelism().map(givenLocations, this::findFile);
+    List<Probe> probes =
+        environment.parallelism().map(givenLocations, given -> probeLocation(name, given));
     List<ObjectInfo> files = new ArrayList<>();
     for (int index = 0; index < locations.size(); index++) {
       Location location = locations.get(index);
-      Optional<ObjectInfo> object = objects.get(index);
-      Optional<TableMetadata> metadata =
-          object.isEmpty() || isMetadata(location)
-              ? findMetadata(location, object.isPresent())
-              : Optional.empty();
+      Probe probe = probes.get(index);
+      Optional<TableMetadata> metadata = probe.metadata();
       if (metadata.isPresent()) {
         if (locations.size() > 1) {
           throw StagewriteException.ofInvalidInput(
@@ -64,7 +69,8 @@ final class InputLocator {
         }
         return new Content(metadata.get(), List.of());
       }
-      files.addAll(object.map(List::of).orElseGet(() -> listFiles(name, location)));
+      files.addAll(
+          probe.file().map(List::of).orElseGet(() -> listFiles(name, location, probe.staleness())));
     }
     InputListing.checkDistinct(name, files);
     files.forEach(file -> refuseTruncatedFile(name, file));
@@ -76,40 +82,63 @@ final class InputLocator {
     return new Content(null, List.copyOf(files));
   }
 
-  /** Returns empty for a prefix, which some tools mark with an empty object of its name. */
-  private Optional<ObjectInfo> findFile(Location location) {
-    return location.uri().endsWith("/")
-        ? Optional.empty()
-        : environment
-            .store()
-            .headObject(location)
-            .filter(object -> object.sizeBytes() > 0 || !isDirectoryMarker(location));
+  private Probe probeLocation(String name, Location given) {
+    Location location = given.removeTrailingSlash();
+    ObjectStore store = environment.store();
+    if (location.isCatalogTable()) {
+      LoadTableResponse response =
+          environment
+              .catalogs()
+              .getClient(location)
+              .findTable(location)
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "Input '%s' is the table %s, which its catalog does not have",
+                          name, location));
+      return new Probe(
+          Optional.empty(), Optional.of(response.tableMetadata()), () -> Duration.ZERO);
+    }
+    boolean isProbablyPrefix = !location.isLocal() && !location.getName().contains(".");
+    Supplier<Optional<TableMetadata>> table =
+        startRequest(isProbablyPrefix, () -> findMetadata(location));
+    Supplier<Duration> staleness =
+        startRequest(isProbablyPrefix, () -> store.getListingStaleness(location));
+    Optional<ObjectInfo> file =
+        given.equals(location)
+            ? store
+                .headObject(location)
+                .filter(object -> object.sizeBytes() > 0 || !isDirectoryMarker(location, staleness))
+            : Optional.empty();
+    return new Probe(
+        file,
+        file.isEmpty()
+            ? table.get()
+            : Optional.of(location).filter(InputLocator::isMetadata).map(this::readMetadata),
+        staleness);
   }
 
-  private boolean isDirectoryMarker(Location location) {
-    waitForListing(location);
+  /** Returns the result of {@code request}, which starts at once if {@code isEager}. */
+  private <T> Supplier<T> startRequest(boolean isEager, Supplier<T> request) {
+    return isEager ? environment.parallelism().startTask(request) : request;
+  }
+
+  /** Some tools mark a prefix with an empty object of its name. */
+  private boolean isDirectoryMarker(Location location, Supplier<Duration> staleness) {
+    waitForListing(staleness.get());
     return TableDirectories.findObject(environment.store(), location, path -> true).isPresent();
   }
 
   /** A listing before the staleness bound has passed could silently omit input. */
-  private void waitForListing(Location prefix) {
-    environment
-        .sleeper()
-        .sleep(
-            environment
-                .store()
-                .getListingStaleness(prefix)
-                .minusNanos(System.nanoTime() - startNanos));
+  private void waitForListing(Duration staleness) {
+    environment.sleeper().sleep(staleness.minusNanos(System.nanoTime() - startNanos));
   }
 
   private static boolean isMetadata(Location location) {
     return METADATA_PATTERN.matcher(location.uri()).matches();
   }
 
-  private Optional<TableMetadata> findMetadata(Location location, boolean isMetadataFile) {
-    if (isMetadataFile) {
-      return Optional.of(readMetadata(location));
-    }
+  private Optional<TableMetadata> findMetadata(Location location) {
     Table table = Table.at(environment, location);
     return environment
         .store()
@@ -169,8 +198,8 @@ final class InputLocator {
     return Table.parseMetadata(location, content);
   }
 
-  private List<ObjectInfo> listFiles(String name, Location prefix) {
-    waitForListing(prefix);
+  private List<ObjectInfo> listFiles(String name, Location prefix, Supplier<Duration> staleness) {
+    waitForListing(staleness.get());
     return InputListing.listFiles(environment, name, prefix);
   }
 }

@@ -9,6 +9,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.parquet.FieldNode;
+import dev.stagewrite.query.input.parquet.FooterCache;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import dev.stagewrite.query.input.parquet.WriterMetadata;
 import dev.stagewrite.query.type.SqlType;
@@ -101,13 +102,19 @@ public final class ParquetSource implements InputSource {
       ObjectStore store, ObjectInfo file, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
     try (FooterBudget.Reservation reservation = FooterBudget.SHARED.createReservation()) {
       ParquetFooter footer =
-          ParquetFooter.read(
+          FooterCache.getFooter(
               store,
               file.location(),
               file.etag(),
               file.sizeBytes(),
-              tailBytes.get(),
-              reservation::reserveBytes);
+              () ->
+                  ParquetFooter.read(
+                      store,
+                      file.location(),
+                      file.etag(),
+                      file.sizeBytes(),
+                      tailBytes.get(),
+                      reservation::reserveBytes));
       tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
       return summarizeFooter(file, footer, schemas);
     }

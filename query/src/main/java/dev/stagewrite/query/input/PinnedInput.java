@@ -1,5 +1,6 @@
 package dev.stagewrite.query.input;
 
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.parquet.DefaultValue;
 import dev.stagewrite.query.type.SqlType;
@@ -17,15 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param columns the schema that every batch sees, whatever its files hold
  * @param filters a conjunction by which row groups are skipped
  * @param fieldMapping matches the files' columns by Iceberg field id; null matches them by name
+ * @param credentialSource the catalog table with which a process gets the credentials for the files
  */
 public record PinnedInput(
     String name,
     List<Column> columns,
     List<InputFile> files,
     List<InputFilter> filters,
-    @Nullable FieldMapping fieldMapping) {
+    @Nullable FieldMapping fieldMapping,
+    @Nullable Location credentialSource) {
   /** The name under which a check or an inspecting query sees its table. */
   public static final String TABLE_NAME = "t";
+
+  /** Describes an input that each process reads with its own credentials. */
+  public PinnedInput(
+      String name,
+      List<Column> columns,
+      List<InputFile> files,
+      List<InputFilter> filters,
+      @Nullable FieldMapping fieldMapping) {
+    this(name, columns, files, filters, fieldMapping, null);
+  }
 
   /** Returns an unfiltered input whose columns are matched by name. */
   public static PinnedInput ofParquet(String name, List<Column> columns, List<InputFile> files) {
@@ -54,17 +67,17 @@ public record PinnedInput(
 
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
-    return new PinnedInput(name, columns, otherFiles, filters, fieldMapping);
+    return new PinnedInput(name, columns, otherFiles, filters, fieldMapping, credentialSource);
   }
 
   /** Returns the same input with only {@code otherColumns}. */
   public PinnedInput withColumns(List<Column> otherColumns) {
-    return new PinnedInput(name, otherColumns, files, filters, fieldMapping);
+    return new PinnedInput(name, otherColumns, files, filters, fieldMapping, credentialSource);
   }
 
   /** Returns the same input with other filters. */
   public PinnedInput withFilters(List<InputFilter> otherFilters) {
-    return new PinnedInput(name, columns, files, otherFilters, fieldMapping);
+    return new PinnedInput(name, columns, files, otherFilters, fieldMapping, credentialSource);
   }
 
   /** Returns the struct of all columns. */

@@ -39,8 +39,8 @@ public record ValueRange(
       return UNKNOWN;
     }
     return new ValueRange(
-        decodeBound(leaf, statistics.getMin_value()),
-        decodeBound(leaf, statistics.getMax_value()),
+        decodeBound(leaf, statistics.bufferForMin_value()),
+        decodeBound(leaf, statistics.bufferForMax_value()),
         !statistics.isSetNull_count() || statistics.getNull_count() != 0,
         !statistics.isSetNull_count() || statistics.getNull_count() != rowGroup.getNum_rows());
   }
@@ -78,11 +78,12 @@ public record ValueRange(
         : Arrays.compareUnsigned((byte[]) left, (byte[]) right);
   }
 
-  private static @Nullable Object decodeBound(LeafType leaf, byte @Nullable [] bytes) {
-    if (bytes == null) {
+  private static @Nullable Object decodeBound(LeafType leaf, @Nullable ByteBuffer buffer) {
+    if (buffer == null) {
       return null;
     }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.order(ByteOrder.LITTLE_ENDIAN).get(buffer.position(), bytes);
     return switch (leaf.annotations().getType()) {
       case INT32 -> bytes.length == Integer.BYTES ? decodeInteger(leaf, buffer.getInt()) : null;
       case INT64 -> bytes.length == Long.BYTES ? decodeInteger(leaf, buffer.getLong()) : null;

@@ -6,6 +6,7 @@ import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.ValueRange;
 import dev.stagewrite.query.input.parquet.FieldNode;
+import dev.stagewrite.query.input.parquet.FooterCache;
 import dev.stagewrite.query.input.parquet.ParquetField;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.math.BigDecimal;
@@ -59,7 +60,7 @@ final class KeyStatistics {
       return Optional.empty();
     }
     ParquetFooter footer =
-        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
+        FooterCache.getFooter(environment.store(), file.location(), file.etag(), file.sizeBytes());
     List<ParquetField> fields =
         footer.getFields().stream().filter(field -> hasName(input, field.node(), column)).toList();
     if (fields.size() != 1) {
@@ -109,7 +110,7 @@ final class KeyStatistics {
       return unknown;
     }
     ParquetFooter footer =
-        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
+        FooterCache.getFooter(environment.store(), file.location(), file.etag(), file.sizeBytes());
     List<RowGroup> rowGroups = footer.getMetadata().getRow_groups();
     return footer.getFields().stream()
         .filter(field -> hasName(input, field.node(), column))

@@ -47,7 +47,7 @@ public final class ParquetFooter {
   private final FileMetaData metadata;
   private final WriterMetadata writerMetadata;
   private final List<ParquetField> fields;
-  private final List<StatisticsOrder> statisticsOrders = new ArrayList<>();
+  private final List<StatisticsOrder> statisticsOrders;
 
   private ParquetFooter(
       ObjectStore store,
@@ -92,7 +92,27 @@ public final class ParquetFooter {
     writerMetadata = new WriterMetadata(metadata);
     fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
     checkRowGroups(offset);
+    statisticsOrders = new ArrayList<>();
     fields.forEach(field -> field.node().forEachLeaf(this::removeInvalidBounds));
+  }
+
+  private ParquetFooter(ParquetFooter original, ObjectStore store) {
+    this.store = store;
+    location = original.location;
+    etag = original.etag;
+    tail =
+        Arrays.copyOfRange(
+            original.tail, original.tail.length - TRAILER_BYTES, original.tail.length);
+    tailOffset = original.tailOffset + original.tail.length - TRAILER_BYTES;
+    metadata = original.metadata;
+    writerMetadata = original.writerMetadata;
+    fields = original.fields;
+    statisticsOrders = original.statisticsOrders;
+  }
+
+  /** Returns a footer with the same metadata, which reads all chunks from {@code otherStore}. */
+  ParquetFooter copyWithoutContent(ObjectStore otherStore) {
+    return new ParquetFooter(this, otherStore);
   }
 
   /** Handles the chunks of the next leaf, so that no reader sees bounds of an undefined order. */

@@ -1,0 +1,77 @@
+package dev.stagewrite.core.catalog;
+
+import dev.stagewrite.core.storage.CredentialRoutes;
+import dev.stagewrite.core.storage.Location;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.rest.credentials.Credential;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.util.PropertyUtil;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+
+/** Reads the S3 credentials that a catalog returns with a table. */
+final class VendedCredentials {
+  /** Assumed for credentials without an expiry time. It is the shortest that AWS STS issues. */
+  private static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(15);
+
+  /** Limits the requests to a catalog that returns nearly expired credentials from its cache. */
+  private static final Duration MINIMUM_REFRESH_DELAY = Duration.ofSeconds(1);
+
+  private VendedCredentials() {}
+
+  /**
+   * Returns the grants for the table's directories. Credentials for a wider prefix are used only
+   * for those, because they may be restricted to this table.
+   */
+  static Map<Location, CredentialRoutes.Grant> findGrants(LoadTableResponse response) {
+    Map<String, String> properties = response.tableMetadata().properties();
+    Map<Location, CredentialRoutes.Grant> grants = new HashMap<>();
+    Stream.of(
+            response.tableMetadata().location(),
+            properties.get(TableProperties.WRITE_DATA_LOCATION),
+            properties.get(TableProperties.WRITE_METADATA_LOCATION))
+        .filter(directory -> directory != null && directory.startsWith("s3"))
+        .forEach(
+            directory ->
+                findGrant(response, directory)
+                    .ifPresent(grant -> grants.put(Location.parse(directory), grant)));
+    return grants;
+  }
+
+  private static Optional<CredentialRoutes.Grant> findGrant(
+      LoadTableResponse response, String directory) {
+    Map<String, String> settings = new HashMap<>(response.config());
+    response.credentials().stream()
+        .filter(credential -> (directory + "/").startsWith(credential.prefix()))
+        .max(Comparator.comparingInt(credential -> credential.prefix().length()))
+        .map(Credential::config)
+        .ifPresent(settings::putAll);
+    String accessKey = settings.get("s3.access-key-id");
+    String secretKey = settings.get("s3.secret-access-key");
+    String sessionToken = settings.get("s3.session-token");
+    if (accessKey == null || secretKey == null) {
+      return Optional.empty();
+    }
+    long nowMillis = System.currentTimeMillis();
+    long expiryMillis =
+        PropertyUtil.propertyAsLong(
+            settings, "s3.session-token-expires-at-ms", nowMillis + DEFAULT_LIFETIME.toMillis());
+    return Optional.of(
+        new CredentialRoutes.Grant(
+            sessionToken == null
+                ? AwsBasicCredentials.create(accessKey, secretKey)
+                : AwsSessionCredentials.create(accessKey, secretKey, sessionToken),
+            settings.get("s3.endpoint"),
+            settings.getOrDefault("client.region", settings.get("s3.region")),
+            Instant.ofEpochMilli(
+                nowMillis
+                    + Math.max((expiryMillis - nowMillis) / 2, MINIMUM_REFRESH_DELAY.toMillis()))));
+  }
+}
