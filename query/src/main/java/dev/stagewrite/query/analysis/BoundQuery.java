@@ -97,6 +97,10 @@ public final class BoundQuery {
     }
   }
 
+  public SelectStatement getStatement() {
+    return statement;
+  }
+
   /** Returns the names of the inputs that the query scans. */
   public Set<String> getScannedInputs() {
     return scannedInputs.keySet();

@@ -122,10 +122,15 @@ public final class Estimator {
 
   private static double estimateSelectivity(Expression condition, Estimate input) {
     JsonNode tree = condition.getTree();
+    // DuckDB puts the column of a comparison with constants first.
+    JsonNode operand = tree.has("children") ? tree.path("children").path(0) : tree.path("left");
+    ColumnEstimate column =
+        SyntaxTrees.findColumn(operand)
+            .filter(unused -> tree.findValues("column_names").size() == 1)
+            .map(input::getColumn)
+            .orElse(ColumnEstimate.UNKNOWN);
     double equalFraction =
-        condition.getColumns().size() == 1 && tree.findValue("function_name") == null
-            ? 1 / input.countGroups(condition.getColumns())
-            : DEFAULT_SELECTIVITY;
+        Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DEFAULT_SELECTIVITY;
     return switch (PlanJson.getType(tree)) {
       case "COMPARE_EQUAL" -> equalFraction;
       case "COMPARE_IN" -> Math.min(1, equalFraction * (tree.path("children").size() - 1));

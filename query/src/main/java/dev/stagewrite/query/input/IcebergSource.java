@@ -276,8 +276,8 @@ public final class IcebergSource implements InputSource {
   }
 
   @Override
-  public Optional<List<List<InputFile>>> groupByBucket(List<InputFile> files, String column) {
-    return bucketIndex.groupFiles(files, schema.asStruct().field(column).fieldId());
+  public Optional<FileBucket> findBucket(InputFile file, String column) {
+    return bucketIndex.findBucket(file.location(), schema.asStruct().field(column).fieldId());
   }
 
   @Override

@@ -36,11 +36,8 @@ public interface InputSource {
   /** Returns the input without the files in which no row can satisfy all of {@code filters}. */
   PinnedInput pinInput(List<InputFilter> filters);
 
-  /**
-   * Groups files that {@link #pinInput} returned by their hash bucket of {@code column}, so that
-   * each of its values occurs in one group only. Empty unless all files are partitioned that way.
-   */
-  default Optional<List<List<InputFile>>> groupByBucket(List<InputFile> files, String column) {
+  /** Returns the hash bucket of {@code column} in a file that {@link #pinInput} returned. */
+  default Optional<FileBucket> findBucket(InputFile file, String column) {
     return Optional.empty();
   }
 }

@@ -1,10 +1,7 @@
 package dev.stagewrite.query.input;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Divides the files of an input into batches. Every row group belongs to exactly one batch. */
@@ -44,25 +41,6 @@ public final class InputSplitter {
     }
     batches.add(batch);
     return batches;
-  }
-
-  /**
-   * Returns one batch for each value of one of {@link InputSource#getPartitionColumns}. No files
-   * give one empty batch.
-   */
-  public static List<List<InputFile>> groupByPartition(List<InputFile> files, String column) {
-    Map<Optional<String>, List<InputFile>> groups = new LinkedHashMap<>();
-    for (InputFile file : files) {
-      if (!file.partitionValues().containsKey(column)) {
-        throw new IllegalArgumentException(
-            file.location() + " has no partition value for column '" + column + "'");
-      }
-      groups
-          .computeIfAbsent(
-              Optional.ofNullable(file.partitionValues().get(column)), value -> new ArrayList<>())
-          .add(file);
-    }
-    return groups.isEmpty() ? List.of(List.of()) : List.copyOf(groups.values());
   }
 
   /**

@@ -296,8 +296,9 @@ final class ExchangePlanner {
             Math.min(total.rowCount(), input.estimate().rowCount()),
             Math.min(total.unfilteredRowCount(), input.estimate().unfilteredRowCount()),
             total.columns());
-    return readAllColumns(
-        createStage(reduced.withEstimate(estimate), keys, keys.isEmpty() ? null : unreducedRoot),
-        keys.isEmpty() ? ReadMode.WHOLE : ReadMode.PARTITIONED);
+    Subplan exchanged =
+        readAllColumns(
+            createStage(reduced.withEstimate(estimate), keys, unreducedRoot), ReadMode.PARTITIONED);
+    return keys.isEmpty() || fitsOneBatch(exchanged) ? exchanged.toSingle() : exchanged;
   }
 }

@@ -24,6 +24,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.estimate.InputSampler;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.LongInLists;
 import dev.stagewrite.query.input.CsvSource;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
@@ -45,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -150,7 +152,7 @@ public final class QueryPlanner {
       Engine engine,
       Map<String, InputSource> otherSources) {
     SelectStatement original = SelectStatement.parse(engine, request.sql());
-    SelectStatement statement = original.withSql(EngineGuards.rewriteSql(engine, original.sql()));
+
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     InputResolver resolver =
         new InputResolver(
@@ -163,7 +165,8 @@ public final class QueryPlanner {
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
-    BoundQuery query = new BoundQuery(engine, statement, schemas);
+    BoundQuery query = bindQuery(engine, original, schemas);
+    SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
     Schema resultSchema = OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds);
@@ -197,6 +200,22 @@ public final class QueryPlanner {
         Json.MAPPER.valueToTree(graph.plan()),
         resolver.getAttachments(),
         request.properties());
+  }
+
+  private static BoundQuery bindQuery(
+      Engine engine, SelectStatement original, Map<String, List<Column>> schemas) {
+    Function<String, BoundQuery> binder =
+        sql ->
+            new BoundQuery(engine, original.withSql(EngineGuards.rewriteSql(engine, sql)), schemas);
+    String shortened = LongInLists.rewriteSql(engine, original.sql());
+    try {
+      return binder.apply(shortened);
+    } catch (StagewriteException e) {
+      if (shortened.equals(original.sql())) {
+        throw e;
+      }
+      return binder.apply(original.sql());
+    }
   }
 
   private PlanningContext createContext(

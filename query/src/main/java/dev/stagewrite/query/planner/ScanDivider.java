@@ -3,6 +3,7 @@ package dev.stagewrite.query.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.FileBucket;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.plan.BatchDescription;
@@ -10,6 +11,7 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.SizingSettings;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +22,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Divides scans into batches: in any way, or by a key that the inputs' layout keeps together. */
@@ -112,53 +116,66 @@ final class ScanDivider {
 
   /** Returns batches that each hold all rows of their keys; {@code keyColumns} is by view name. */
   Optional<KeyDivision> divideByKey(List<Source.InputScan> scans, Map<String, String> keyColumns) {
-    return divisions.computeIfAbsent(
-        keyColumns,
-        unused -> {
-          List<InputFile> files =
-              scans.stream().flatMap(scan -> scan.input().files().stream()).toList();
-          long sizeBytes = chooseBatchSize(files);
-          int batchCount =
-              Math.min(
-                  InputSplitter.splitFiles(files, sizeBytes).size(),
-                  sizeBytes == 0
-                      ? scans.stream().mapToInt(this::countBatches).max().orElseThrow()
-                      : Integer.MAX_VALUE);
-          long totalBytes = BatchInput.of(files).sumSizeBytes();
-          long evenBytes = Math.max(sizeBytes, totalBytes / batchCount);
-          // With few batches for each slot, the largest batch decides the stage's duration.
-          long maximumBytes =
-              Math.max(
-                  2 * evenBytes,
-                  Math.min(MAXIMUM_SKEW * evenBytes, totalBytes / sizing.slotCount()));
-          Predicate<KeyDivision> fits =
-              division ->
-                  division.batches().stream()
-                      .allMatch(
-                          batch ->
-                              batch.sumSizeBytes()
-                                  <= Math.max(
-                                      maximumBytes, MAXIMUM_SKEW * BatchSizer.SMALL_BATCH_BYTES));
-          List<KeyedScan> keyedScans =
-              scans.stream()
-                  .map(scan -> new KeyedScan(scan, requireNonNull(keyColumns.get(scan.viewName()))))
-                  .toList();
-          return divideByPartition(keyedScans)
-              .map(batches -> new KeyDivision(keyColumns, "input partitions", batches))
-              .filter(fits)
-              .or(
-                  () ->
-                      divideByBucket(keyedScans)
-                          .map(batches -> new KeyDivision(keyColumns, "input buckets", batches))
-                          .filter(fits))
-              .or(
-                  () ->
-                      divideByRange(keyedScans, batchCount, maximumBytes)
-                          .map(batches -> new KeyDivision(keyColumns, "key ranges", batches)));
-        });
+    return divisions.computeIfAbsent(keyColumns, unused -> findDivision(scans, keyColumns));
+  }
+
+  /** Every boundary between key ranges cuts row groups, so the size of the columns read decides. */
+  private int countKeyBatches(List<Source.InputScan> scans, long totalBytes) {
+    if (sizing.batchSizeBytes() != null) {
+      IntStream counts = scans.stream().mapToInt(this::countBatches);
+      return sizing.batchSizeBytes() == 0 ? counts.max().orElseThrow() : counts.sum();
+    }
+    double readBytes = scans.stream().mapToDouble(Source::estimateBytes).sum();
+    long roundCount =
+        Math.max(
+            1,
+            Math.round(
+                Math.max(readBytes, (double) totalBytes / MAXIMUM_SKEW)
+                    / sizing.slotCount()
+                    / BatchSizer.LARGE_BATCH_BYTES));
+    return (int)
+        Math.min(roundCount * sizing.slotCount(), totalBytes / BatchSizer.SMALL_BATCH_BYTES + 1);
+  }
+
+  private Optional<KeyDivision> findDivision(
+      List<Source.InputScan> scans, Map<String, String> keyColumns) {
+    long totalBytes = scans.stream().mapToLong(scan -> scan.input().sumSizeBytes()).sum();
+    int batchCount = countKeyBatches(scans, totalBytes);
+    long evenBytes = totalBytes / batchCount;
+    // With few batches for each slot, the largest batch decides the stage's duration.
+    long maximumBytes =
+        Math.max(
+            2 * evenBytes, Math.min(MAXIMUM_SKEW * evenBytes, totalBytes / sizing.slotCount()));
+    Predicate<KeyDivision> fits =
+        division ->
+            division.batches().stream()
+                .allMatch(
+                    batch ->
+                        batch.sumSizeBytes()
+                            <= Math.max(maximumBytes, MAXIMUM_SKEW * BatchSizer.SMALL_BATCH_BYTES));
+    List<KeyedScan> keyedScans =
+        scans.stream()
+            .map(scan -> new KeyedScan(scan, requireNonNull(keyColumns.get(scan.viewName()))))
+            .toList();
+    return divideByPartition(keyedScans)
+        .map(batches -> new KeyDivision(keyColumns, "input partitions", batches))
+        .filter(fits)
+        .or(
+            () ->
+                divideByBucket(keyedScans)
+                    .map(batches -> new KeyDivision(keyColumns, "input buckets", batches))
+                    .filter(fits))
+        .or(
+            () ->
+                divideByRange(keyedScans, batchCount, maximumBytes)
+                    .map(batches -> new KeyDivision(keyColumns, "key ranges", batches)));
   }
 
   private record KeyedScan(Source.InputScan scan, String column) {
+    Optional<FileBucket> findBucket(InputFile file) {
+      return scan.source().findBucket(file, column);
+    }
+
     String getType() {
       return scan.input().columns().stream()
           .filter(candidate -> candidate.name().equals(column))
@@ -169,33 +186,62 @@ final class ScanDivider {
   }
 
   private static Optional<List<BatchDescription>> divideByPartition(List<KeyedScan> scans) {
-    Map<Optional<String>, Map<String, BatchInput>> splitsByValue = new LinkedHashMap<>();
-    for (KeyedScan keyed : scans) {
-      // -0.0 equals 0.0, but they are different partitions.
-      if (!keyed.scan().source().getPartitionColumns().contains(keyed.column())
-          || Set.of("FLOAT", "DOUBLE").contains(keyed.getType())
-          || (scans.size() > 1 && !SHARED_PARTITION_TYPES.contains(keyed.getType()))) {
-        return Optional.empty();
-      }
-      for (List<InputFile> files :
-          InputSplitter.groupByPartition(keyed.scan().input().files(), keyed.column())) {
-        splitsByValue
-            .computeIfAbsent(
-                files.stream().findFirst().map(file -> file.partitionValues().get(keyed.column())),
-                unused -> new TreeMap<>())
-            .put(keyed.scan().viewName(), BatchInput.of(files));
-      }
-    }
-    return Optional.of(splitsByValue.values().stream().map(BatchDescription::new).toList());
+    // -0.0 equals 0.0, but they are different partitions.
+    return scans.stream()
+            .allMatch(
+                keyed ->
+                    keyed.scan().source().getPartitionColumns().contains(keyed.column())
+                        && !Set.of("FLOAT", "DOUBLE").contains(keyed.getType())
+                        && (scans.size() == 1 || SHARED_PARTITION_TYPES.contains(keyed.getType())))
+        ? Optional.of(
+            groupFiles(
+                scans,
+                (keyed, file) -> Optional.ofNullable(file.partitionValues().get(keyed.column()))))
+        : Optional.empty();
   }
 
+  /**
+   * Buckets are a hash modulo their count, so all counts agree modulo their greatest common
+   * divisor.
+   */
   private static Optional<List<BatchDescription>> divideByBucket(List<KeyedScan> scans) {
-    Source.InputScan scan = scans.get(0).scan();
-    return scans.size() > 1
-        ? Optional.empty()
-        : scan.source()
-            .groupByBucket(scan.input().files(), scans.get(0).column())
-            .map(groups -> describeBatches(scan, groups));
+    int divisor =
+        scans.stream()
+            .flatMap(keyed -> keyed.scan().input().files().stream().map(keyed::findBucket))
+            .map(bucket -> bucket.map(FileBucket::bucketCount).orElse(1))
+            .distinct()
+            .map(count -> BigInteger.valueOf(count))
+            .reduce(BigInteger.ZERO, BigInteger::gcd)
+            .intValue();
+    return divisor > 1
+        ? Optional.of(
+            groupFiles(
+                scans,
+                (keyed, file) ->
+                    keyed
+                        .findBucket(file)
+                        .flatMap(FileBucket::number)
+                        .map(number -> number % divisor)))
+        : Optional.empty();
+  }
+
+  private static List<BatchDescription> groupFiles(
+      List<KeyedScan> scans, BiFunction<KeyedScan, InputFile, Optional<?>> groupOfFile) {
+    Map<Optional<?>, Map<String, BatchInput>> groups = new LinkedHashMap<>();
+    for (KeyedScan keyed : scans) {
+      keyed.scan().input().files().stream()
+          .collect(
+              Collectors.groupingBy(
+                  file -> groupOfFile.apply(keyed, file), LinkedHashMap::new, Collectors.toList()))
+          .forEach(
+              (group, files) ->
+                  groups
+                      .computeIfAbsent(group, unused -> new TreeMap<>())
+                      .put(keyed.scan().viewName(), BatchInput.of(files)));
+    }
+    return groups.isEmpty()
+        ? List.of(BatchDescription.EMPTY)
+        : groups.values().stream().map(BatchDescription::new).toList();
   }
 
   private Optional<List<BatchDescription>> divideByRange(

@@ -48,7 +48,8 @@ class InputListingTest extends InputTestBase {
     assertThat(input.columns()).endsWith(new Column("k", expectedType));
     assertThat(fixture.queryInput("in", "SELECT DISTINCT k FROM t ORDER BY k"))
         .containsExactly(expected);
-    assertThat(InputSplitter.groupByPartition(input.files(), "k")).hasSameSizeAs(expected);
+    assertThat(input.files().stream().map(file -> file.partitionValues().get("k")).distinct())
+        .hasSameSizeAs(expected);
   }
 
   @ParameterizedTest

@@ -27,11 +27,14 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -61,7 +64,14 @@ class ParquetInputTest extends InputTestBase {
     assertThat(source.getPartitionColumns()).containsExactly("zip", "_kind");
     assertThat(fixture.readRows(input))
         .containsExactlyInAnyOrder("1|007|a/b+c%", "2|7|it's", "3|NULL|", "4|007|x");
-    assertThat(InputSplitter.groupByPartition(input.files(), "zip"))
+    assertThat(
+            input.files().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        file -> Optional.ofNullable(file.partitionValues().get("zip")),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values())
         .extracting(List::size)
         .containsExactlyInAnyOrder(2, 1, 1);
     assertThat(source.pinInput(List.of(createFilter("zip", "EQ", "007"))).files()).hasSize(2);

@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.StagePlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,27 @@ class PartitionedIcebergInputTest extends QueryTestBase {
     for (String keyList : KEY_LISTS) {
       writeTable(keyList, "part", "k");
       assertThat(runTotals()).as(keyList).isEqualTo(PARTITION_METHOD);
+    }
+  }
+
+  @Test
+  void equallyPartitionedInputsAreJoinedWithoutAnExchange() {
+    for (List<String> fields :
+        List.of(List.of("k", "k"), List.of("bucket(4, k)", "bucket(8, k)"))) {
+      writeTable(KEY_LISTS.get(0), fields.get(0));
+      QueryRequest copy =
+          fixture
+              .createRequest("FROM e WHERE k IS DISTINCT FROM 7")
+              .withPartitionBy(fields.subList(1, 2));
+      fixture.runJob(fixture.openJob(copy), 1);
+      fixture.executeSql("CREATE OR REPLACE TABLE f AS " + copy.sql());
+      fixture.setInput("f", copy.table());
+      String sql = "SELECT e.v, f.v AS w FROM e FULL JOIN f ON e.k IS NOT DISTINCT FROM f.k";
+      assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).stages())
+          .singleElement()
+          .extracting(StagePlan::description)
+          .asString()
+          .contains("scan e by input", "scan f by input");
     }
   }
 
