@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkEncoder implements AutoCloseable {
   private static final long MAXIMUM_SLICE_BYTES = 8L << 20;
 
+  private static final int SMALL_PAGE_ENTRY_COUNT = 14_336;
+  private static final int LARGE_PAGE_ENTRY_COUNT = 4 * SMALL_PAGE_ENTRY_COUNT;
+  private static final int MAXIMUM_LARGE_PAGE_COUNT = 48;
+
   private final FileOptions options;
   private final ParquetSchema schema;
   private final List<FieldReader> readers;
@@ -69,10 +73,22 @@ public final class ChunkEncoder implements AutoCloseable {
             partition,
             key ->
                 new PartitionWriter(
-                    schema, partitioner.serializePartition(key), options, scratch, sink));
+                    schema,
+                    partitioner.serializePartition(key),
+                    options,
+                    choosePageEntryCount(),
+                    scratch,
+                    sink));
     retainedBytes -= writer.getRetainedBytes();
     writer.writeRows(readers, partitionRows);
     retainedBytes += writer.getRetainedBytes();
+  }
+
+  /** Large pages compress better, but each open column buffers one. */
+  private int choosePageEntryCount() {
+    return (writers.size() + 1) * schema.getLeaves().size() <= MAXIMUM_LARGE_PAGE_COUNT
+        ? LARGE_PAGE_ENTRY_COUNT
+        : SMALL_PAGE_ENTRY_COUNT;
   }
 
   /**

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * has too many new values.
  */
 final class ColumnWriter {
-  private static final int PAGE_ENTRY_COUNT = 14_336;
+
   private static final int PAGE_SIZE_BYTES = 1 << 20;
   private static final int DICTIONARY_SIZE_BYTES = 2 << 20;
   private static final int INTEGER_DICTIONARY_COUNT = 4096;
@@ -22,6 +22,7 @@ final class ColumnWriter {
   private final PageScratch scratch;
 
   private final boolean hasDeltaEncodings;
+  private final int pageEntryCount;
 
   /** If this is set, {@link #values} and {@link #dictionary} hold indexes into it. */
   private @Nullable ValueBuffer enumLabels;
@@ -37,7 +38,9 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
-  ColumnWriter(LeafColumn column, PageScratch scratch, boolean hasDeltaEncodings) {
+  ColumnWriter(
+      LeafColumn column, PageScratch scratch, boolean hasDeltaEncodings, int pageEntryCount) {
+    this.pageEntryCount = pageEntryCount;
     this.hasDeltaEncodings = hasDeltaEncodings;
 
     this.column = column;
@@ -83,7 +86,7 @@ final class ColumnWriter {
       appendDefinitionLevels(entries);
     }
     entryCount += entries.count();
-    if (entryCount >= PAGE_ENTRY_COUNT || values.getSizeBytes() >= PAGE_SIZE_BYTES) {
+    if (entryCount >= pageEntryCount || values.getSizeBytes() >= PAGE_SIZE_BYTES) {
       flushPage();
     }
   }

@@ -47,10 +47,16 @@ record Entries(
    */
   Entries expandLists(long[] ranges, int repetitionLevel, int emptyDefinitionLevel) {
     int total = 0;
+    boolean isContiguous = isDense;
     for (int index : indexes) {
+      isContiguous =
+          isContiguous
+              && ranges[2 * index + 1] > 0
+              && ranges[2 * index] == ranges[2 * indexes[0]] + total;
       total = Math.addExact(total, index < 0 ? 1 : Math.max(1, (int) ranges[2 * index + 1]));
     }
-    Entries elements = ofRows(new int[total]);
+    Entries elements =
+        new Entries(total, new int[total], new byte[total], new byte[total], isContiguous);
     Arrays.fill(elements.repetitionLevels, (byte) repetitionLevel);
     int position = 0;
     for (int entry = 0; entry < count; entry++) {

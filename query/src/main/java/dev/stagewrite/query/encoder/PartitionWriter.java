@@ -39,6 +39,7 @@ final class PartitionWriter {
       ParquetSchema schema,
       List<@Nullable ByteBuffer> partition,
       FileOptions options,
+      int pageEntryCount,
       PageScratch scratch,
       Consumer<EncodedFile> sink) {
     this.schema = schema;
@@ -49,7 +50,9 @@ final class PartitionWriter {
         Math.min(MAXIMUM_ROW_GROUP_BYTES, targetFileBytes / MINIMUM_ROW_GROUPS_PER_FILE);
     columns =
         schema.getLeaves().stream()
-            .map(leaf -> new ColumnWriter(leaf, scratch, options.hasDeltaEncodings()))
+            .map(
+                leaf ->
+                    new ColumnWriter(leaf, scratch, options.hasDeltaEncodings(), pageEntryCount))
             .toArray(ColumnWriter[]::new);
   }
 
