@@ -3,6 +3,8 @@ package dev.stagewrite.cli;
 import dev.stagewrite.cli.demo.DemoCommand;
 import dev.stagewrite.cli.inspect.QueryCommand;
 import dev.stagewrite.cli.inspect.VerifyCommand;
+import dev.stagewrite.cli.job.CompactCommand;
+import dev.stagewrite.cli.job.DeleteCommand;
 import dev.stagewrite.cli.job.JobCommand;
 import dev.stagewrite.cli.job.RunCommand;
 import dev.stagewrite.cli.local.ClusterCommand;
@@ -43,6 +45,8 @@ public final class Main {
       List.of(
           DemoCommand.class,
           RunCommand.class,
+          DeleteCommand.class,
+          CompactCommand.class,
           JobCommand.class,
           VerifyCommand.class,
           QueryCommand.class,

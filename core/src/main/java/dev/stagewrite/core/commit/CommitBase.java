@@ -29,7 +29,8 @@ record CommitBase(
     JobStateMachine.Observation openState,
     @Nullable TableHead head,
     List<ManifestDescriptor> parentManifests,
-    List<ManifestFile> deleteManifests) {
+    List<ManifestFile> deleteManifests,
+    ManifestMerger merger) {
   /**
    * Refuses a job that {@code head} already contains (rule 26), and reads the parent's manifest
    * list if the job's mode needs it.
@@ -61,7 +62,8 @@ record CommitBase(
             ? List.of()
             : parent.deleteManifests(job.getTable().getFileIo()).stream()
                 .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
-                .toList());
+                .toList(),
+        new ManifestMerger(job));
   }
 
   /**

@@ -2,9 +2,7 @@ package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.ManifestDescriptor;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,26 +111,16 @@ final class FileRemover {
       ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
     Table table = job.getTable();
     PartitionSpec spec = specOfId.apply(manifest.specId());
-    byte[] content = table.getStore().readObject(manifest.location());
-    List<DataFile> liveFiles = new ArrayList<>();
-    SnapshotFiles.forEachLiveFile(manifest, content, spec, file -> liveFiles.add(file.copy()));
-    if (liveFiles.stream().noneMatch(selector::isReplaced)) {
+    ExistingManifest existing = ExistingManifest.read(table, manifest, spec);
+    List<DataFile> replacedFiles =
+        existing.liveFiles().stream().filter(selector::isReplaced).toList();
+    if (replacedFiles.isEmpty()) {
       return new Result(manifest, 0);
     }
-    DataFileChecksums checksums =
-        DataFileChecksums.read(table.getStore(), manifest.location(), content);
-    List<Long> addingSnapshotIds = readSnapshotIds(manifest, content);
     ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
-    long deletedSizeBytes = 0;
-    for (DataFile file : liveFiles) {
-      if (selector.isReplaced(file)) {
-        encoder.deleteFile(file);
-        removedFiles.add(file.location());
-        deletedSizeBytes += file.fileSizeInBytes();
-      } else {
-        encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
-      }
-    }
+    existing.prepareCopy(selector::isReplaced).accept(encoder);
+    replacedFiles.forEach(file -> removedFiles.add(file.location()));
+    long deletedSizeBytes = replacedFiles.stream().mapToLong(DataFile::fileSizeInBytes).sum();
     Map<Location, byte[]> files = new TreeMap<>();
     ManifestDescriptor rewritten =
         encoder.finishManifest(files).assignSnapshot(snapshotId, sequenceNumber);

@@ -8,33 +8,24 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.ColumnBounds;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.types.Comparators;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a job that replaces single files may be published on a head (rule 18). */
 record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
-  /** The bounds of one key column in one file; null if unknown. */
-  private record Bounds(@Nullable Object lower, @Nullable Object upper) {}
-
   /**
    * Returns why the job would not give the same rows if it ran on {@code head}, if there is a
    * reason.
@@ -111,7 +102,7 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
 
   /** Every key of an upsert's result lies within the bounds of one of its staged files. */
   private Predicate<DataFile> createKeyFilter() {
-    Queue<List<Bounds>> stagedBounds = new ConcurrentLinkedQueue<>();
+    Queue<List<ColumnBounds>> stagedBounds = new ConcurrentLinkedQueue<>();
     job.getTable()
         .getEnvironment()
         .parallelism()
@@ -124,41 +115,19 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
                     job.getSpec(),
                     file -> stagedBounds.add(readKeyBounds(file.copy()))));
     return file -> {
-      List<Bounds> bounds = readKeyBounds(file);
-      return stagedBounds.stream()
-          .anyMatch(
-              staged ->
-                  IntStream.range(0, bounds.size())
-                      .noneMatch(
-                          index ->
-                              isBelow(index, staged.get(index), bounds.get(index))
-                                  || isBelow(index, bounds.get(index), staged.get(index))));
+      List<ColumnBounds> bounds = readKeyBounds(file);
+      return stagedBounds.stream().anyMatch(staged -> ColumnBounds.mayOverlap(staged, bounds));
     };
   }
 
-  private boolean isBelow(int keyIndex, Bounds first, Bounds second) {
-    Type type = job.getSpec().schema().findType(rewrite.keyFieldIds().get(keyIndex));
-    return first.upper() != null
-        && second.lower() != null
-        && Comparators.forType(type.asPrimitiveType()).compare(first.upper(), second.lower()) < 0;
-  }
-
-  private List<Bounds> readKeyBounds(DataFile file) {
+  private List<ColumnBounds> readKeyBounds(DataFile file) {
     return rewrite.keyFieldIds().stream()
         .map(
             fieldId ->
-                new Bounds(
-                    decodeBound(file.lowerBounds(), fieldId),
-                    decodeBound(file.upperBounds(), fieldId)))
+                ColumnBounds.decode(
+                    job.getSpec().schema().findType(fieldId),
+                    ColumnBounds.getBound(file.lowerBounds(), fieldId),
+                    ColumnBounds.getBound(file.upperBounds(), fieldId)))
         .toList();
-  }
-
-  /** Floating-point bounds omit NaN, and writers disagree on the order of UUIDs. */
-  private @Nullable Object decodeBound(@Nullable Map<Integer, ByteBuffer> bounds, int fieldId) {
-    Type type = job.getSpec().schema().findType(fieldId);
-    return switch (type.typeId()) {
-      case FLOAT, DOUBLE, UUID -> null;
-      default -> bounds == null ? null : Conversions.fromByteBuffer(type, bounds.get(fieldId));
-    };
   }
 }

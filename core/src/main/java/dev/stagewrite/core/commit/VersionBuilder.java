@@ -50,7 +50,7 @@ final class VersionBuilder {
 
   /**
    * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a job that
-   * removes some files, or whose table is in a catalog.
+   * removes some files or merges manifests, or whose table is in a catalog.
    */
   static Candidate buildVersion(Job job, List<RangeRecord> ranges, CommitBase base) {
     Table table = job.getTable();
@@ -67,13 +67,21 @@ final class VersionBuilder {
     long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
     List<FileRemover.Result> rewrites =
         remover.rewriteManifests(base.parentManifests(), snapshotId, version);
+    ManifestMerger.Result inherited =
+        base.merger()
+            .mergeManifests(
+                rewrites.stream().map(FileRemover.Result::manifest).toList(),
+                job.getSpec().toUnbound().bind(schema),
+                editor.getFormatVersion(),
+                snapshotId,
+                version);
     List<ManifestDescriptor> manifests =
         editor.assignRowIds(
             Stream.concat(
                     ranges.stream()
                         .flatMap(range -> range.manifests().stream())
                         .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
-                    rewrites.stream().map(FileRemover.Result::manifest))
+                    inherited.manifests().stream())
                 .toList());
     StagedTotals totals =
         ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
@@ -146,6 +154,7 @@ final class VersionBuilder {
                 deleteManifests,
                 StateReconciler.encodeProperty(base.openState().state())));
     files.putAll(prepared.files());
+    inherited.files().forEach((location, content) -> files.put(location, () -> content));
     return new Candidate(
         files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
   }
@@ -158,16 +167,21 @@ final class VersionBuilder {
       int formatVersion) {
     return new FileRemover(
         job,
-        job.getPlan().mode().isRewrite()
-            ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
-            : job.getPlan().mode() == WriteMode.OVERWRITE
-                ? new FileRemover.FullSelector()
-                : new PartitionReplacer(job, ranges, schema),
+        createSelector(job, ranges, schema),
         specId ->
             specId == job.getSpec().specId()
                 ? job.getSpec().toUnbound().bind(schema)
                 : Objects.requireNonNull(head).metadata().spec(specId),
         formatVersion);
+  }
+
+  private static FileRemover.Selector createSelector(
+      Job job, List<RangeRecord> ranges, Schema schema) {
+    return job.getPlan().mode().isRewrite()
+        ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
+        : job.getPlan().mode() == WriteMode.OVERWRITE
+            ? new FileRemover.FullSelector()
+            : new PartitionReplacer(job, ranges, schema);
   }
 
   private static long countRemovedRows(

@@ -56,6 +56,11 @@ final class Deleter {
     }
   }
 
+  /** Returns whether every object that was passed so far is gone. */
+  synchronized boolean hasDeletedAll() {
+    return !isDryRun && failureCount == 0;
+  }
+
   synchronized GarbageReport createReport(
       Collection<String> abortedJobs,
       Collection<String> activeJobs,

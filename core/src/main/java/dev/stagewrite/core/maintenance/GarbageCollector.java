@@ -11,6 +11,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -118,7 +119,7 @@ public final class GarbageCollector {
         .limitTo(JOB_CONCURRENCY)
         .forEach(
             List.copyOf(states.entrySet()),
-            job -> deleteJobGarbage(job.getKey(), job.getValue(), evidence, deleter));
+            job -> collectUnlessClean(job.getKey(), job.getValue(), evidence, deleter));
     Predicate<Location> isOldMetadata =
         findOldMetadata(evidence.head().filter(head -> !head.isInCatalog()));
     deleter.deleteObjects(
@@ -157,11 +158,13 @@ public final class GarbageCollector {
       return deleter.createReport(List.of(), List.of(jobId), List.of());
     }
     lister.awaitFreshListings();
-    deleteJobGarbage(
-        jobId,
-        state,
-        readEvidence(Map.of(jobId, state), isDryRun, head -> readJobReferences(jobId, head)),
-        deleter);
+    Evidence evidence =
+        readEvidence(Map.of(jobId, state), isDryRun, head -> readJobReferences(jobId, head));
+    deleteJobGarbage(jobId, state, evidence, deleter);
+    evidence
+        .head()
+        .filter(head -> !head.isInCatalog())
+        .ifPresent(head -> deleteRecentOldMetadata(head, deleter));
     parallelism.forEach(
         getJobPrefixes(jobId),
         prefix -> parallelism.forEach(store.listIncompleteUploads(prefix), deleter::abortUpload));
@@ -243,6 +246,46 @@ public final class GarbageCollector {
                     ? head.metadata().snapshots()
                     : head.findSnapshotsWithExpiredParent(),
                 manifest -> true);
+  }
+
+  private void collectUnlessClean(
+      String jobId, JobState state, Evidence evidence, Deleter deleter) {
+    CleanupRecord record = new CleanupRecord(evidence.files().getFingerprint(jobId));
+    boolean needsRecord =
+        evidence.files().getJobIds().contains(jobId)
+            && table.getEnvironment().clock().millis() - state.deadlineMillis()
+                >= CleanupRecord.DELAY.toMillis();
+    if (needsRecord && record.isStored(table, jobId)) {
+      return;
+    }
+    deleteJobGarbage(jobId, state, evidence, deleter);
+    if (needsRecord && deleter.hasDeletedAll()) {
+      record.writeRecord(table, jobId);
+    }
+  }
+
+  /**
+   * Deletes the metadata files that recently left the metadata log. Their pointer records name
+   * them.
+   */
+  private void deleteRecentOldMetadata(TableHead head, Deleter deleter) {
+    Predicate<Location> isOldMetadata = findOldMetadata(Optional.of(head));
+    for (long number = head.getNumber() - head.getMetadataFileNames().size();
+        number > 0;
+        number--) {
+      Location record = layout.getPointerRecord(number);
+      Optional<ObjectInfo> file =
+          store
+              .getObject(record)
+              .flatMap(object -> PointerRecord.decodeValue(record, object))
+              .map(layout::getMetadataFile)
+              .filter(isOldMetadata)
+              .flatMap(store::headObject);
+      if (file.isEmpty()) {
+        return;
+      }
+      deleter.deleteObjects(List.of(file.get()));
+    }
   }
 
   private void deleteJobGarbage(String jobId, JobState state, Evidence evidence, Deleter deleter) {
