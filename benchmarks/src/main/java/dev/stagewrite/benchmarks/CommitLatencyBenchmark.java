@@ -9,6 +9,14 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.ObjectStores;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import java.io.IOException;
@@ -17,13 +25,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
@@ -59,6 +70,15 @@ public final class CommitLatencyBenchmark implements Callable<Integer> {
 
   @Option(names = "--partitioned")
   private boolean isPartitioned;
+
+  @Option(names = "--partitions", description = "The partition count with --partitioned.")
+  private int partitionCount = SyntheticJob.PARTITION_COUNT;
+
+  @Option(
+      names = "--deployed",
+      description =
+          "Stagewrite uses the store that the environment variables name. Its file checks all read one object.")
+  private boolean isDeployed;
 
   @Option(names = "--heap", description = "The heap of Stagewrite's JVM; Iceberg's has 16g.")
   private String heapSize = "1g";
@@ -117,8 +137,34 @@ public final class CommitLatencyBenchmark implements Callable<Integer> {
     return 0;
   }
 
+  private static Table createDeployedTable() {
+    ObjectStore store = ObjectStores.fromVariables(System.getenv());
+    Location location = Location.parse(SyntheticJob.LOCATION + "-" + UUID.randomUUID());
+    Location dataFile = location.resolve("data-file");
+    store.putObject(
+        dataFile, Payload.of(new byte[SyntheticJob.FILE_SIZE_BYTES]), WriteCondition.NONE);
+    return Table.at(
+        Environment.of(
+            new InterceptingObjectStore() {
+              @Override
+              protected <T> T intercept(
+                  Operation operation, Location target, Function<ObjectStore, T> request) {
+                return request.apply(store);
+              }
+
+              @Override
+              public Optional<ObjectInfo> headObject(Location target) {
+                return store.headObject(dataFile);
+              }
+            }),
+        location);
+  }
+
   private double measureStagewrite() {
-    Table table = Table.at(Environment.of(new SimulatedStore(true)), SyntheticJob.LOCATION);
+    Table table =
+        isDeployed
+            ? createDeployedTable()
+            : Table.at(Environment.of(new SimulatedStore(true)), SyntheticJob.LOCATION);
     Job job = SyntheticJob.openJob(new JobOpener(table), "measured", batchCount, isPartitioned);
     Committer committer = new Committer(job);
     int[] order = computeCompletionOrder();
@@ -129,7 +175,7 @@ public final class CommitLatencyBenchmark implements Callable<Integer> {
     AtomicLong visibleNanos = new AtomicLong();
     IntConsumer addFragment =
         position -> {
-          Fragment fragment = SyntheticJob.createFragment(job, order[position]);
+          Fragment fragment = SyntheticJob.createFragment(job, order[position], partitionCount);
           lastFragmentNanos.accumulateAndGet(System.nanoTime(), Math::max);
           committer.addFragment(fragment);
           if (committer.isComplete() && !isCommitStarted.getAndSet(true)) {

@@ -13,6 +13,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.QueryExecution;
 
 /**
  * Runs one write for each JSON line on standard input, and answers with a line on standard output.
@@ -28,7 +29,12 @@ public final class PeerMain {
     try (SparkSession spark = SparkSession.builder().getOrCreate();
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        System.out.println("RESULT " + runWrite(spark, MAPPER.readTree(line)));
+        JsonNode request = MAPPER.readTree(line);
+        System.out.println(
+            "RESULT "
+                + (request.has("statements")
+                    ? runStatements(spark, request)
+                    : runWrite(spark, request)));
       }
     }
   }
@@ -95,6 +101,25 @@ public final class PeerMain {
     // Lets Spark delete this write's shuffle files now, not during another engine's run.
     System.gc();
     return result;
+  }
+
+  /** Runs statements on one table, and times the last. */
+  private static ObjectNode runStatements(SparkSession spark, JsonNode request)
+      throws AnalysisException {
+    registerInputs(spark, request);
+    ObjectNode result = MAPPER.createObjectNode().put("peakLiveHeapBytes", 0);
+    for (JsonNode statement : request.get("statements")) {
+      long startNanos = System.nanoTime();
+      QueryExecution execution = spark.sql(statement.textValue()).queryExecution();
+      result
+          .put("wallSeconds", (System.nanoTime() - startNanos) / 1e9)
+          .put("plan", execution.executedPlan().toString());
+    }
+    HasTableOperations table =
+        (HasTableOperations)
+            Spark3Util.loadIcebergTable(spark, request.get("tableName").textValue());
+    System.gc();
+    return result.put("metadataFile", table.operations().refresh().metadataFileLocation());
   }
 
   private static void registerInputs(SparkSession spark, JsonNode request) {

@@ -73,9 +73,14 @@ public final class SyntheticJob {
    * case for pruning.
    */
   public static FileMetrics createMetrics(int batchIndex, boolean isPartitioned) {
+    return createMetrics(batchIndex, isPartitioned, PARTITION_COUNT);
+  }
+
+  private static FileMetrics createMetrics(
+      int batchIndex, boolean isPartitioned, int partitionCount) {
     SplittableRandom random = new SplittableRandom(batchIndex);
     ByteBuffer partition =
-        Conversions.toByteBuffer(Types.LongType.get(), random.nextLong(PARTITION_COUNT));
+        Conversions.toByteBuffer(Types.LongType.get(), random.nextLong(partitionCount));
     IntFunction<ByteBuffer> createBound =
         fieldId ->
             fieldId == 1
@@ -104,6 +109,11 @@ public final class SyntheticJob {
 
   /** Returns a batch's record without writing it or its file. */
   public static Fragment createFragment(Job job, int batchIndex) {
+    return createFragment(job, batchIndex, PARTITION_COUNT);
+  }
+
+  /** As above, for a job with {@code partitionCount} partitions. */
+  public static Fragment createFragment(Job job, int batchIndex, int partitionCount) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String attemptId = new UUID(random.nextLong(), random.nextLong()).toString();
     Location location = job.getStageLayout(0).getFile(batchIndex, attemptId, 0);
@@ -117,7 +127,7 @@ public final class SyntheticJob {
                 location,
                 FILE_SIZE_BYTES,
                 random.nextInt(),
-                createMetrics(batchIndex, job.getSpec().isPartitioned()))),
+                createMetrics(batchIndex, job.getSpec().isPartitioned(), partitionCount))),
         null);
   }
 

@@ -246,6 +246,20 @@ public final class SparkPeer implements AutoCloseable {
     ObjectNode settingsNode = request.putObject("settings");
     settings.forEach(settingsNode::put);
     settingsNode.remove(explicitSettings);
+    return sendRequest(request, inputs);
+  }
+
+  /** Runs {@code statements} on the Iceberg table {@code tableName}, and times the last. */
+  public Result runStatements(
+      String tableName, List<String> statements, Map<String, List<Location>> inputs)
+      throws IOException {
+    ObjectNode request = Json.MAPPER.createObjectNode().put("tableName", tableName);
+    statements.forEach(request.putArray("statements")::add);
+    return sendRequest(request, inputs);
+  }
+
+  private Result sendRequest(ObjectNode request, Map<String, List<Location>> inputs)
+      throws IOException {
     ObjectNode inputNode = request.putObject("inputs");
     inputs.forEach((name, locations) -> inputNode.put(name, locations.get(0).uri()));
     process.outputWriter(UTF_8).append(request.toString()).append('\n').flush();

@@ -120,7 +120,7 @@ public record SuiteRunner(
     }
   }
 
-  private static double sumCpuSeconds(List<ProcessHandle> processes) {
+  static double sumCpuSeconds(List<ProcessHandle> processes) {
     return processes.stream()
             .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
             .flatMap(process -> process.info().totalCpuDuration().stream())

@@ -1,12 +1,12 @@
 package dev.stagewrite.cli.job;
 
+import dev.stagewrite.cli.common.ParameterOption;
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.QueryRequest;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +41,7 @@ final class RewriteOptions {
       description = "The time zone of the condition (default UTC).")
   private String timeZone = QueryRequest.DEFAULT_TIME_ZONE;
 
-  @Option(
-      names = "--parameter",
-      paramLabel = "NAME=VALUE",
-      description = "Binds $NAME in the condition and the checks as a string literal. Repeatable.")
-  private Map<String, String> parameters = new LinkedHashMap<>();
+  @Mixin private ParameterOption parameters;
 
   @Option(
       names = "--check",
@@ -65,7 +61,7 @@ final class RewriteOptions {
         .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
         .withTargetFileSizeBytes(Units.parseSize(targetFileSize))
         .withTimeZone(timeZone)
-        .withParameters(parameters)
+        .withParameters(parameters.getValues())
         .withChecks(checks);
   }
 }

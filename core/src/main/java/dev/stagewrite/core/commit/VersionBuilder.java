@@ -83,20 +83,7 @@ final class VersionBuilder {
                         .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
                     inherited.manifests().stream())
                 .toList());
-    StagedTotals totals =
-        ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
-    CommitResult result =
-        new CommitResult(
-            job.getId(),
-            version,
-            totals.batchCount(),
-            totals.rowCount(),
-            totals.fileCount(),
-            totals.sizeBytes(),
-            job.getPlan().mode().isRewrite()
-                ? RewriteChecker.countMatchedRows(
-                    job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty())
-                : countRemovedRows(job, head, manifests, version));
+    CommitResult result = createResult(job, ranges, base, manifests, version);
     Snapshot parent = CommitBase.getParent(job, head);
     // A catalog accepts a snapshot without a parent under a used sequence number (rule 20).
     Long parentId =
@@ -182,6 +169,27 @@ final class VersionBuilder {
         : job.getPlan().mode() == WriteMode.OVERWRITE
             ? new FileRemover.FullSelector()
             : new PartitionReplacer(job, ranges, schema);
+  }
+
+  private static CommitResult createResult(
+      Job job,
+      List<RangeRecord> ranges,
+      CommitBase base,
+      List<ManifestDescriptor> manifests,
+      long version) {
+    StagedTotals totals =
+        ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
+    return new CommitResult(
+        job.getId(),
+        version,
+        totals.batchCount(),
+        totals.rowCount(),
+        totals.fileCount(),
+        totals.sizeBytes(),
+        job.getPlan().mode().isRewrite()
+            ? RewriteChecker.countMatchedRows(
+                job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty())
+            : countRemovedRows(job, base.head(), manifests, version));
   }
 
   private static long countRemovedRows(

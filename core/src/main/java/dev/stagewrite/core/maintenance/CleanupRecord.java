@@ -1,8 +1,8 @@
 package dev.stagewrite.core.maintenance;
 
-import dev.stagewrite.core.RecordFormat;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
 import java.time.Duration;

@@ -1,0 +1,174 @@
+package dev.stagewrite.benchmarks.suite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.benchmarks.reference.SparkPeer;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Times and checks one kind of correction. Each run first writes a new table, partitioned by day.
+ */
+public final class CorrectionRunner {
+  private static final double REPLAY_RATE = 0.04;
+  private static final long SMALL_FILE_BYTES = 2_000_000;
+
+  /** A correction. An upsert changes 1% of the rows, a tenth of which get a new key. */
+  public enum Scenario {
+    /** Every file has a changed row. */
+    UPSERT_SPREAD("hash(event_id) % 100 = 0"),
+    /** The changed rows are in the last 4 of 38 days. */
+    UPSERT_RECENT("ingest_date >= DATE '2027-02-04' AND hash(event_id) % 400 < 38"),
+    /** The table has files of 2 MB. */
+    COMPACT("false");
+
+    private final String changeCondition;
+
+    Scenario(String changeCondition) {
+      this.changeCondition = changeCondition;
+    }
+  }
+
+  private final Environment environment;
+  private final Scenario scenario;
+  private final Location root;
+  private final Map<String, List<Location>> inputs;
+  private final ResultChecker checker;
+
+  /** Uploads the local {@code events} and the changed rows, and computes the expected table. */
+  public CorrectionRunner(
+      Environment environment, Scenario scenario, Path events, Location root, Path directory)
+      throws IOException {
+    this.environment = environment;
+    this.scenario = scenario;
+    this.root = root;
+    Path changes = directory.resolve(scenario + ".parquet");
+    try (PlainDuckDb database = new PlainDuckDb();
+        Stream<Path> files = Files.list(events)) {
+      database.execute(
+          """
+          COPY (SELECT * REPLACE (if(hash(event_id, 1) %% 10 = 0, event_id + 1000000000000, event_id) AS event_id, revision + 1 AS revision)
+            FROM read_parquet(%s) WHERE %s) TO %s"""
+              .formatted(
+                  Sql.quoteLiteral(events.resolve("*.parquet")),
+                  scenario.changeCondition,
+                  Sql.quoteLiteral(changes)));
+      files
+          .filter(file -> file.toString().endsWith(".parquet"))
+          .forEach(file -> uploadFile(file, root.resolve("events/" + file.getFileName())));
+    }
+    Location storedChanges = root.resolve(scenario + ".parquet");
+    uploadFile(changes, storedChanges);
+    inputs = Map.of("events", List.of(root.resolve("events")), "changes", List.of(storedChanges));
+    checker =
+        new ResultChecker(
+            environment,
+            "FROM events ANTI JOIN changes USING (event_id) UNION ALL FROM changes",
+            Map.of(
+                "events", List.of(Location.of(events)), "changes", List.of(Location.of(changes))),
+            directory.resolve(scenario.name()));
+  }
+
+  private void uploadFile(Path file, Location location) {
+    if (environment.store().headObject(location).isEmpty()) {
+      environment.store().putObject(location, Payload.ofFile(file), WriteCondition.NONE);
+    }
+  }
+
+  /** Times a job from submit to visible version. {@code processes} are the local nodes. */
+  public void timeStagewrite(String label, CoordinatorClient client, List<ProcessHandle> processes)
+      throws IOException {
+    Location table = root.resolve(environment.generateUuid());
+    QueryRequest load =
+        QueryRequest.of(
+                "load",
+                table,
+                "FROM events",
+                Map.of("events", requireNonNull(inputs.get("events"))))
+            .withPartitionBy(List.of("ingest_date"))
+            .withBatchSizeBytes(0L);
+    client.runJob(
+        new JobSubmission(
+            scenario == Scenario.COMPACT ? load.withTargetFileSizeBytes(SMALL_FILE_BYTES) : load,
+            0,
+            0),
+        update -> {});
+    QueryRequest request =
+        scenario == Scenario.COMPACT
+            ? QueryRequest.ofCompaction("correct", table)
+            : QueryRequest.of(
+                    "correct",
+                    table,
+                    "FROM changes",
+                    Map.of("changes", requireNonNull(inputs.get("changes"))))
+                .withUpsertKeys(List.of("event_id"));
+    double startCpuSeconds = SuiteRunner.sumCpuSeconds(processes);
+    long startNanos = System.nanoTime();
+    client.runJob(new JobSubmission(request, REPLAY_RATE, 0), update -> {});
+    double wallSeconds = (System.nanoTime() - startNanos) / 1e9;
+    reportRun(
+        label,
+        wallSeconds,
+        "%.1f CPU s".formatted(SuiteRunner.sumCpuSeconds(processes) - startCpuSeconds),
+        Table.at(environment, table).loadHead().metadata());
+  }
+
+  /** Times a copy-on-write MERGE with hash distribution, or {@code rewrite_data_files}. */
+  public void timePeer(String label, SparkPeer peer, int coreCount) throws IOException {
+    String name = "benchmark.t" + Long.toUnsignedString(System.nanoTime());
+    String table = "peer." + name;
+    SparkPeer.Result result =
+        peer.runStatements(
+            table,
+            List.of(
+                "CREATE TABLE %s USING iceberg PARTITIONED BY (ingest_date) LOCATION '%s' TBLPROPERTIES ('write.target-file-size-bytes' = '%s') AS SELECT * FROM events"
+                    .formatted(
+                        table,
+                        root.resolve(name),
+                        scenario == Scenario.COMPACT
+                            ? SMALL_FILE_BYTES
+                            : QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
+                "ALTER TABLE %s SET TBLPROPERTIES ('write.target-file-size-bytes' = '%s', 'write.merge.distribution-mode' = 'hash')"
+                    .formatted(table, QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
+                scenario == Scenario.COMPACT
+                    ? "CALL peer.system.rewrite_data_files(table => '%s', options => map('min-input-files', '2', 'max-concurrent-file-group-rewrites', '%s'))"
+                        .formatted(name, 2 * coreCount)
+                    : "MERGE INTO %s t USING changes c ON t.event_id = c.event_id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+                        .formatted(table)),
+            inputs);
+    reportRun(
+        label,
+        result.wallSeconds(),
+        result.hasNativeWriter() ? "native writer" : "JVM writer",
+        result.readMetadata(environment, root));
+  }
+
+  private void reportRun(String label, double wallSeconds, String details, TableMetadata metadata)
+      throws IOException {
+    ResultChecker.Output output = checker.checkAndDeleteFiles(metadata);
+    System.out.printf(
+        "%s %s: %.2f s, %s, %s files replaced; the table has %d rows in %d files of %d MB%n",
+        scenario,
+        label,
+        wallSeconds,
+        details,
+        metadata.currentSnapshot().summary().get("deleted-data-files"),
+        output.rowCount(),
+        output.fileCount(),
+        output.sizeBytes() / 1_000_000);
+  }
+}
