@@ -5,14 +5,17 @@ import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.JoinFilter;
 import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSource;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -164,5 +167,35 @@ record AdaptiveJoin(
                 .toList(),
             probe.hints().joinOptions(),
             unreducedSql == null ? null : prefix + unreducedSql + "\n)"));
+  }
+
+  /** Returns {@code probe} with scans that the keys of the build side prune. */
+  StagePlan pruneScans(StagePlan probe, ExchangeSink buildSink) {
+    return probe.withSources(
+        probe.sources().stream()
+            .map(
+                source ->
+                    source instanceof ScanSource scan
+                        ? pruneScan(scan, (ExchangeSink) probe.sink(), buildSink)
+                        : source)
+            .toList());
+  }
+
+  private StageSource pruneScan(ScanSource scan, ExchangeSink probeSink, ExchangeSink buildSink) {
+    List<JoinFilter> filters = new ArrayList<>(scan.joinFilters());
+    for (int index = 0; index < probeSink.keyColumns().size(); index++) {
+      String column = scan.keyColumns().get(probeSink.keyColumns().get(index));
+      if (column != null) {
+        filters.add(
+            new JoinFilter(
+                column,
+                "SELECT "
+                    + Sql.quoteIdentifier(buildSink.keyColumns().get(index))
+                    + " FROM "
+                    + Sql.quoteIdentifier(option.buildView()),
+                List.of(new ExchangeSource(option.buildView(), buildStage, ReadMode.WHOLE))));
+      }
+    }
+    return scan.withJoinFilters(filters, scan.keyColumns());
   }
 }

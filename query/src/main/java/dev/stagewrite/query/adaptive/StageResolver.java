@@ -9,7 +9,9 @@ import dev.stagewrite.query.correction.CorrectionResolver;
 import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.JobStages;
+import dev.stagewrite.query.plan.JoinFilter;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.StageDecision;
 import dev.stagewrite.query.plan.StagePlan;
@@ -147,6 +149,15 @@ public final class StageResolver {
         batchCount = 0;
       } else if (nextJoin.shouldFilter(plan.sizing(), build, outputBytes)) {
         keyFilterStage = nextJoin.buildStage();
+      }
+      // The key columns of an inlined stage's scans are those of another sink.
+      if ((batchCount == 0 || keyFilterStage != null)
+          && nextJoin.option().canFilterProbe()
+          && scanStage == stageIndex
+          && JoinFilter.isWorthwhile((double) build.rowCount(), scanBatchCount, plan.sizing())) {
+        stage =
+            nextJoin.pruneScans(
+                stage, (ExchangeSink) plan.stages().get(nextJoin.buildStage()).sink());
       }
     }
     return new StageRecord(

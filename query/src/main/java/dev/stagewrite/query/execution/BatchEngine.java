@@ -10,7 +10,6 @@ import dev.stagewrite.query.input.scan.ScanFunction;
 import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
-import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +66,9 @@ final class BatchEngine implements AutoCloseable {
     return rowTypes.computeIfAbsent(sink.columns(), columns -> new RowType(engine, columns));
   }
 
-  /** Selects the optimizers for the batches of {@code stage}. */
-  void configureOptimizers(StagePlan stage) {
-    String statement = EngineGuards.formatSettings(stage.sql(), stage.hints().disabledOptimizers());
+  /** Selects the optimizers for {@code sql}. */
+  void configureOptimizers(String sql, List<String> disabledOptimizers) {
+    String statement = EngineGuards.formatSettings(sql, disabledOptimizers);
     if (!statement.equals(optimizerSettings)) {
       engine.execute(statement);
       optimizerSettings = statement;

@@ -98,7 +98,7 @@ public final class BatchRunner implements AutoCloseable {
     this.engines = new EnginePool(plan.session(), settings, engineFactory);
     this.memoryPool = memoryPool;
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
-    this.fetcher = new SourceFetcher(stages, settings.scratchRoot(), scratchSpace);
+    this.fetcher = new SourceFetcher(stages, engines, settings.scratchRoot(), scratchSpace);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.FetchedExchange;
 import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.BatchInput;
@@ -14,11 +15,13 @@ import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.JobStages;
+import dev.stagewrite.query.plan.JoinFilter;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StageSource;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceFetcher implements AutoCloseable {
   private final JobStages stages;
   private final QueryPlan plan;
+  private final JoinFilterEvaluator joinFilters;
   private final ScratchSpace scratchSpace;
   private final InputFetcher inputFetcher;
   private final ExchangeFetcher exchangeFetcher;
@@ -55,9 +59,10 @@ final class SourceFetcher implements AutoCloseable {
     }
   }
 
-  SourceFetcher(JobStages stages, Path scratchRoot, ScratchSpace scratchSpace) {
+  SourceFetcher(JobStages stages, EnginePool engines, Path scratchRoot, ScratchSpace scratchSpace) {
     Job job = stages.getJob();
     this.stages = stages;
+    this.joinFilters = new JoinFilterEvaluator(engines);
     this.plan = stages.getPlan();
     this.scratchSpace = scratchSpace;
     this.inputFetcher =
@@ -95,13 +100,23 @@ final class SourceFetcher implements AutoCloseable {
     }
     ScanSource scan = (ScanSource) source;
     PinnedInput input = plan.getInput(scan.inputName());
-    return scan.mode() == ReadMode.WHOLE
-        ? new WholeScan(inputFetcher, input, scan)
-        : new SplitScan(
-            inputFetcher,
-            input,
-            scan,
-            batch.splits().getOrDefault(scan.viewName(), BatchInput.of(List.of())));
+    if (scan.mode() == ReadMode.WHOLE) {
+      return new WholeScan(inputFetcher, input, scan);
+    }
+    List<InputFilter> filters = new ArrayList<>(scan.filters());
+    for (JoinFilter filter : scan.joinFilters()) {
+      filters.addAll(
+          joinFilters.evaluateFilter(
+              filter,
+              filter.sources().stream()
+                  .map(keys -> fetchShared(keys, checkCancellation))
+                  .toList()));
+    }
+    return new SplitScan(
+        inputFetcher,
+        input,
+        scan.withFilters(filters),
+        batch.splits().getOrDefault(scan.viewName(), BatchInput.of(List.of())));
   }
 
   private BatchSource fetchExchange(

@@ -66,4 +66,18 @@ public record StagePlan(
         isOrderSensitive,
         hints);
   }
+
+  /** Returns the same stage with other sources. */
+  public StagePlan withSources(List<StageSource> otherSources) {
+    return new StagePlan(
+        sql,
+        description,
+        otherSources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
 }

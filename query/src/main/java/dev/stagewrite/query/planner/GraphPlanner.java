@@ -62,7 +62,9 @@ final class GraphPlanner {
         Subplan chosen = subplan.orElse(preferred);
         PlannedGraph graph =
             convertFailure(
-                () -> new StageGraphBuilder(context).buildGraph(chosen, relation, columns));
+                () ->
+                    new StageGraphBuilder(context, settings.sizing())
+                        .buildGraph(chosen, relation, columns));
         ResultRows rows =
             new ResultRows(
                 columns,

@@ -14,6 +14,7 @@ import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
+import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSink;
@@ -52,13 +53,15 @@ final class StageGraphBuilder {
       Pattern.compile("FLOAT|DOUBLE|INTERVAL|COLLATE|VARIANT");
 
   private final PlanningContext context;
+  private final SizingSettings sizing;
   private final List<StagePlan> stages = new ArrayList<>();
   private final List<List<BatchDescription>> batches = new ArrayList<>();
   private final Map<PendingStage, Integer> indexes = new HashMap<>();
   private final Set<PendingStage> partitionedStages = new HashSet<>();
   private boolean isOrderSensitive;
 
-  StageGraphBuilder(PlanningContext context) {
+  StageGraphBuilder(PlanningContext context, SizingSettings sizing) {
+    this.sizing = sizing;
     this.context = context;
   }
 
@@ -195,9 +198,14 @@ final class StageGraphBuilder {
         new StagePlan(
             rewriteForUtc(subplan, sql),
             StageDescriptions.describeStage(subplan),
-            subplan.sources().stream()
-                .map(source -> toStageSource(source, enumCandidates))
-                .toList(),
+            new JoinFilterPlanner(
+                    subplan,
+                    subplan.sources().stream()
+                        .map(source -> toStageSource(source, enumCandidates))
+                        .toList(),
+                    stageBatches.size(),
+                    sizing)
+                .annotateSources(sink),
             sink,
             (long) subplan.estimateInputBytes(),
             (long) subplan.estimateOutputBytes(),
