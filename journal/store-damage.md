@@ -58,3 +58,9 @@ its chunks. The node now closes the Netty channel below Vert.x.
 The client could not tell a starved connection from a dead node, and sent 9 GB for 4.3. A longer timeout would delay
 failover. A large transfer now continues while its endpoint answers anything, and a silent endpoint is probed. That also
 ends the wait of 6 to 7.5 s for a node that died after receiving an upload.
+
+## A body file in the wrong place
+
+The wrong guess was that block checksums cover a body file. `DamageTest` restored one body over another of the same size, and the node
+served it, because the file carried its own valid checksums. A new body's id now has a random mask that is XORed into each of them.
+Bodies of release 0.1.0 have none.

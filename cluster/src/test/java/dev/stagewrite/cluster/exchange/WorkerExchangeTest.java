@@ -18,6 +18,7 @@ import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.query.QueryRequest;
 import java.io.File;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,6 +53,8 @@ class WorkerExchangeTest {
   private volatile Runnable beforeSecondStage = () -> {};
   @TempDir private Path directory;
   private ClusterFixture cluster;
+  private Path certificate;
+  private Path privateKey;
 
   @BeforeEach
   void startCoordinator() {
@@ -74,7 +78,10 @@ class WorkerExchangeTest {
   }
 
   @Test
-  void exchangeBypassesTheStoreAndIsDeletedAfterTheJob() throws Exception {
+  void exchangeOverTlsBypassesTheStoreAndIsDeletedAfterTheJob() throws Exception {
+    certificate = directory.resolve("worker.pem");
+    privateKey = directory.resolve("worker.key");
+    TestCertificate.writeFiles(certificate, privateKey);
     startWorker(ClusterFixture.TOKEN);
     startWorker(ClusterFixture.TOKEN);
     AtomicBoolean usedBothDisks = new AtomicBoolean();
@@ -131,7 +138,7 @@ class WorkerExchangeTest {
     ExchangeServer server =
         new ExchangeServer(
             environment,
-            new ServerSettings(host, 0, acceptedToken, null, null, null),
+            new ServerSettings(host, 0, acceptedToken, null, certificate, privateKey),
             host,
             directory);
     servers.add(server);
@@ -141,7 +148,11 @@ class WorkerExchangeTest {
             environment.withExchange(
                 ExchangeStorage.fromVariables(
                     server.toSettings(ExchangeMode.WORKERS),
-                    Map.of("STAGEWRITE_TOKEN", ClusterFixture.TOKEN))),
+                    Map.of(
+                        "STAGEWRITE_TOKEN",
+                        ClusterFixture.TOKEN,
+                        "STAGEWRITE_TLS_CA",
+                        Objects.toString(certificate, "")))),
             new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
     resources.push(
