@@ -64,3 +64,8 @@ ends the wait of 6 to 7.5 s for a node that died after receiving an upload.
 The wrong guess was that block checksums cover a body file. `DamageTest` restored one body over another of the same size, and the node
 served it, because the file carried its own valid checksums. A new body's id now has a random mask that is XORed into each of them.
 Bodies of release 0.1.0 have none.
+
+## Membership
+
+A second seed flipped a bit in `raft-meta.conf`, which has no checksum, and the replica never started again: it was no longer a
+member of its own group. Membership is fixed, so the node now deletes that file at every start.

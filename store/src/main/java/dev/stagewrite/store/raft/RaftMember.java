@@ -12,6 +12,7 @@ import dev.stagewrite.store.state.GroupState;
 import dev.stagewrite.store.state.MutationBatch;
 import dev.stagewrite.store.state.SessionRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -93,6 +94,8 @@ public final class RaftMember implements AutoCloseable {
       TornLogTail.removePadding(logDirectory);
     }
     VoteFile.resetIfEmpty(currentDirectory);
+    // Ratis stores the membership without a checksum, and prefers it to the fixed one given below.
+    Files.deleteIfExists(currentDirectory.resolve("raft-meta.conf"));
     // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
     UnsyncedSegments.rewriteSegments(currentDirectory);
     DurableFiles.syncTree(logDirectory);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.state.BodyId;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -148,6 +149,24 @@ class DamageTest {
     assertEveryCopyIsIntact();
   }
 
+  @Test
+  void damagedMembershipIsNeverUsed() throws IOException {
+    cluster.startAll();
+    writeValues("value", 10);
+    waitUntilApplied(0);
+    cluster.stopNodes(0);
+    List<Path> files = TestCluster.findFiles(cluster.getDirectory(0), ".*/raft-meta.conf");
+    assertThat(files).hasSize(NODE_COUNT);
+    for (Path file : files) {
+      Files.writeString(
+          file,
+          Files.readString(file, StandardCharsets.ISO_8859_1).replace("node0", "node4"),
+          StandardCharsets.ISO_8859_1);
+    }
+    cluster.startAll();
+    assertEveryCopyIsIntact();
+  }
+
   private void writeValues(String prefix, int sizeBytes) {
     for (String key : cluster.createKeys(prefix)) {
       expected.put(key, TestCluster.createValue(random.nextLong(), sizeBytes));
@@ -173,6 +192,12 @@ class DamageTest {
   }
 
   private void applyDamage(Damage damage, Path directory, Path backup) throws IOException {
+    // A start deletes the membership file, and Ratis writes it again only in a new term.
+    if (damage.pattern().endsWith("raft-meta.conf")
+        && TestCluster.findFiles(directory, damage.pattern()).isEmpty()) {
+      Path earlier = chooseFile(backup, damage);
+      Files.copy(earlier, directory.resolve(backup.relativize(earlier)));
+    }
     Path file = chooseFile(directory, damage);
     byte[] content = Files.readAllBytes(file);
     int length = content.length;
