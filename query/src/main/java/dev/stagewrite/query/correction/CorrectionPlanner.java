@@ -97,12 +97,15 @@ public final class CorrectionPlanner {
   }
 
   private JobDefinition defineJob(Optional<TableHead> head) {
-    RowCondition condition =
-        request.where() == null ? null : RowCondition.parse(engine, request.where());
     if (head.isEmpty() && request.sql().isEmpty()) {
       throw table.describeAbsence();
     }
     BaseVersion base = head.map(found -> new BaseVersion(table, found)).orElse(null);
+    RowCondition condition =
+        request.where() == null
+            ? null
+            : RowCondition.parse(
+                engine, request.where(), base == null ? List.of() : base.getSource().getColumns());
     ScanSource scan =
         base == null || condition == null
             ? null
@@ -137,7 +140,9 @@ public final class CorrectionPlanner {
     if (condition == null) {
       inputs.put(result.name(), result);
     } else if (!plans.isEmpty()) {
-      checkResultRows(condition, result.columns());
+      checkResultRows(
+          RowCondition.parse(engine, requireNonNull(request.where()), result.columns()),
+          result.columns());
     }
     BaseVersion.Selection selection =
         base == null

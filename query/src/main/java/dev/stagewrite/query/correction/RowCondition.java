@@ -27,7 +27,7 @@ public record RowCondition(String sql) {
   private static final String QUERY_PREFIX = "SELECT 1 WHERE ";
 
   /** Parses {@code text}, which must be one expression whose value depends only on the row. */
-  static RowCondition parse(Engine engine, String text) {
+  static RowCondition parse(Engine engine, String text, List<Column> columns) {
     String sql = "(" + text + "\n)";
     JsonNode tree;
     try {
@@ -53,7 +53,7 @@ public record RowCondition(String sql) {
             "The condition '%s' must name its columns, without * or COLUMNS", text);
       }
     }
-    String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql);
+    String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql, columns);
     return new RowCondition(
         guardedSql.equals(QUERY_PREFIX + sql)
             ? sql

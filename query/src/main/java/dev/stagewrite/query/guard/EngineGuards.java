@@ -2,6 +2,7 @@ package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
@@ -26,6 +27,13 @@ public final class EngineGuards {
    * in the time zone of {@code engine}. It is {@code sql} itself if no guard applies.
    */
   public static String rewriteSql(Engine engine, String sql) {
+    return rewriteSql(engine, sql, List.of());
+  }
+
+  /** As above, with the guards for the types among {@code inputColumns}. */
+  public static String rewriteSql(Engine engine, String sql, Collection<Column> inputColumns) {
+    boolean hasNanoseconds =
+        inputColumns.stream().anyMatch(column -> column.type().contains("_NS"));
     SyntaxTrees trees = new SyntaxTrees(engine);
     ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
     QueryGuards queryGuards = new QueryGuards(trees);
@@ -38,6 +46,7 @@ public final class EngineGuards {
         .forEach(item -> unnamedItems.put(item, item.deepCopy()));
     boolean isChanged = false;
     for (ObjectNode node : nodes) {
+      isChanged |= hasNanoseconds && NanosecondGuard.rewriteOperands(trees, node);
       isChanged |=
           expressionGuards.rewriteNode(node)
               || queryGuards.rewriteNode(node)

@@ -52,7 +52,11 @@ final class LocalQuery {
   LocalQuery(Environment environment, Engine engine, String sql, Map<String, InputSource> sources) {
     this.environment = environment;
     this.engine = engine;
-    this.sql = EngineGuards.rewriteSql(engine, sql);
+    this.sql =
+        EngineGuards.rewriteSql(
+            engine,
+            sql,
+            sources.values().stream().flatMap(source -> source.getColumns().stream()).toList());
     this.sources = sources;
     engine.execute(EngineGuards.formatSettings(this.sql, List.of()));
   }

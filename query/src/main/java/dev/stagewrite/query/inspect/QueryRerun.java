@@ -62,7 +62,11 @@ final class QueryRerun {
                 file -> Optional.of(readFooter(job, file))));
         inputs.get(inputs.size() - 1).attachView(engine);
       }
-      String sql = EngineGuards.rewriteSql(engine, plan.sql());
+      String sql =
+          EngineGuards.rewriteSql(
+              engine,
+              plan.sql(),
+              plan.inputs().stream().flatMap(input -> input.columns().stream()).toList());
       List<String> optimizers = engine.query("FROM duckdb_optimizers()", row -> row.getString(1));
       optimizers.removeAll(REQUIRED_OPTIMIZERS);
       engine.execute(EngineGuards.formatSettings(sql, optimizers));

@@ -206,7 +206,12 @@ public final class QueryPlanner {
       Engine engine, SelectStatement original, Map<String, List<Column>> schemas) {
     Function<String, BoundQuery> binder =
         sql ->
-            new BoundQuery(engine, original.withSql(EngineGuards.rewriteSql(engine, sql)), schemas);
+            new BoundQuery(
+                engine,
+                original.withSql(
+                    EngineGuards.rewriteSql(
+                        engine, sql, schemas.values().stream().flatMap(List::stream).toList())),
+                schemas);
     String shortened = LongInLists.rewriteSql(engine, original.sql());
     try {
       return binder.apply(shortened);

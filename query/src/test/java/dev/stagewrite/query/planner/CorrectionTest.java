@@ -165,6 +165,30 @@ class CorrectionTest {
         "CREATE OR REPLACE TABLE mirror AS FROM scans WHERE id < 18; UPDATE mirror SET id = -1 WHERE id = 9");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TIMESTAMP_NS", "TIMESTAMPTZ_NS"})
+  void lastNanosecondOfYearStaysInThatYear(String type) {
+    runJob(
+        createRequest(
+                "SELECT unnest(['2026-12-31 23:59:59.999999999', '1969-12-31 23:59:59.999999999', '2027-01-01'])::"
+                    + type
+                    + " AS x")
+            .withProperties(Map.of("format-version", "3")));
+    assertThat(
+            runJob(QueryRequest.ofDelete("delete", template.table(), "x::DATE = '2027-01-01'"))
+                .removedRowCount())
+        .isEqualTo(1);
+    fixture.setInput("stored", template.table());
+    Job job =
+        fixture.openJob(
+            fixture.createRequest(
+                "SELECT year(x) AS y, x::TIMESTAMP AS t, date_trunc('day', x)::DATE AS d FROM stored WHERE extract(month FROM x) = 12"));
+    fixture.runJob(job, 1);
+    fixture.assertSameRows(
+        job.getTable(),
+        "SELECT year(t), t, t::DATE FROM (VALUES (TIMESTAMP '2026-12-31 23:59:59.999999'), ('1969-12-31 23:59:59.999999')) v(t)");
+  }
+
   @Test
   void deleteIsRebasedOnlyOverRowsThatCannotMatch() {
     runJob(template);

@@ -1,0 +1,55 @@
+package dev.stagewrite.query.guard;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Truncates a nanosecond timestamp before DuckDB converts it to microseconds, which it does by
+ * rounding, so that the last 500 ns of a year would fall into the next.
+ */
+final class NanosecondGuard {
+  private static final Pattern TYPE_PATTERN =
+      Pattern.compile("(?i)date|datetime|time(stamp)?(tz| with(out)? time zone)?");
+  private static final Pattern FUNCTION_PATTERN =
+      Pattern.compile(
+          "date_?(trunc|part|diff|sub)|time_bucket|timezone|age|last_day|julian|era|millennium|century|decade|(iso)?year(week)?|quarter"
+              + "|month(name)?|week(day|ofyear)?|day(name|of(week|month|year))?|isodow|hour|minute|(milli|micro)?second");
+
+  /** DuckDB folds {@code typeof}, so a value of any other type is unaffected. */
+  private static final String TEMPLATE =
+      """
+      CASE typeof($1)
+        WHEN 'TIMESTAMP_NS' THEN coalesce(cast_to_type(make_timestamp(%s), $1), $1)
+        WHEN 'TIMESTAMPTZ_NS' THEN coalesce(cast_to_type(make_timestamptz(%s), $1), $1)
+        ELSE $1 END"""
+          .formatted(formatMicroseconds("TIMESTAMP_NS"), formatMicroseconds("TIMESTAMPTZ_NS"));
+
+  private NanosecondGuard() {}
+
+  private static String formatMicroseconds(String type) {
+    return "(? - (? % 1000 + 1000) % 1000) // 1000".replace("?", "epoch_ns($1::" + type + ")");
+  }
+
+  /** Rewrites the operands of {@code node} in place, and returns whether any changed. */
+  static boolean rewriteOperands(SyntaxTrees trees, ObjectNode node) {
+    List<JsonNode> operands = List.of();
+    if (SyntaxTrees.hasType(node, "OPERATOR_CAST")
+        && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches()) {
+      operands = List.of(node.path("child"));
+    } else if (FUNCTION_PATTERN
+        .matcher(node.path("function_name").asText().toLowerCase(Locale.ROOT))
+        .matches()) {
+      operands = SyntaxTrees.listArguments(node);
+    }
+    List<JsonNode> variables =
+        operands.stream().filter(operand -> SyntaxTrees.countColumns(operand) > 0).toList();
+    variables.forEach(
+        operand ->
+            SyntaxTrees.replaceNode(
+                (ObjectNode) operand, trees.createExpression(TEMPLATE, operand)));
+    return !variables.isEmpty();
+  }
+}
