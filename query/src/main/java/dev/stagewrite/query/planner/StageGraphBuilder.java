@@ -209,7 +209,7 @@ final class StageGraphBuilder {
             sink,
             (long) subplan.estimateInputBytes(),
             (long) subplan.estimateOutputBytes(),
-            findReproducibility(subplan.root(), sink, unreducedSql != null),
+            findReproducibility(subplan.root(), sink),
             operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
             StageHints.of(
                 listDisabledOptimizers(operators),
@@ -265,14 +265,12 @@ final class StageGraphBuilder {
         source.mode());
   }
 
-  private Reproducibility findReproducibility(
-      Operator root, StageSink sink, boolean hasAlternative) {
+  private Reproducibility findReproducibility(Operator root, StageSink sink) {
     if (Determinism.repeatsOrder(root)) {
       return Reproducibility.SAME_ORDER;
     }
     boolean isExactAggregate =
         Determinism.isExactAggregate(root)
-            && !hasAlternative
             && sink instanceof ExchangeSink exchange
             && exchange.columns().stream()
                 .noneMatch(
