@@ -1,8 +1,10 @@
 package dev.stagewrite.benchmarks.suite;
 
 import dev.stagewrite.benchmarks.reference.SparkPeer;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -27,6 +30,9 @@ public record SuiteRunner(
     Location outputRoot,
     int coreCount,
     SuiteReport report) {
+  /** The system property that adds the times and sizes of the query stages to each run. */
+  private static final String PROFILE_PROPERTY = "stagewrite.profile";
+
   private static final double REPLAY_RATE = 0.04;
 
   /** Times a job from submit to visible version. {@code processes} are the local nodes. */
@@ -53,7 +59,11 @@ public record SuiteRunner(
         SuiteReport.STAGEWRITE,
         isWarmUp,
         new SuiteReport.Run(wallSeconds, cpuSeconds, output),
-        progress.batchCount() + " batches");
+        progress.batchCount()
+            + " batches"
+            + (Boolean.getBoolean(PROFILE_PROPERTY)
+                ? formatProfile(client.getProfile(progress.key()))
+                : ""));
   }
 
   /** Times a peer from listing the inputs to its commit, once for each candidate configuration. */
@@ -127,5 +137,29 @@ public record SuiteRunner(
             .mapToLong(Duration::toMillis)
             .sum()
         / 1000.0;
+  }
+
+  private static String formatProfile(JobProfile profile) {
+    StringBuilder text = new StringBuilder("; planning " + profile.planningMillis() + " ms");
+    for (StageProfile stage : profile.stages()) {
+      StageProfile.BatchTimes times = stage.batchTimes();
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%n  %d: at %d for %d ms, %d batches, %d to %d MB, %d rows, spill %d MB; fetch %d, compute %d, upload %d; %s",
+              stage.stageIndex(),
+              stage.startMillis(),
+              stage.durationMillis(),
+              stage.stagedBatchCount(),
+              stage.inputSizeBytes() / 1_000_000,
+              stage.outputSizeBytes() / 1_000_000,
+              stage.rowCount(),
+              stage.spilledBytes() / 1_000_000,
+              times.fetchMillis(),
+              times.computeMillis(),
+              times.uploadMillis(),
+              stage.description()));
+    }
+    return text.toString();
   }
 }
