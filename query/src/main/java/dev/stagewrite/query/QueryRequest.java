@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *     the query allows that; null means true
  * @param where the condition of an overwrite, delete or compaction that replaces only some rows
  * @param keys the key columns of an upsert
+ * @param inputVersions the version number, snapshot id, tag or branch of Iceberg inputs, by name
  * @param csvOptions the {@code KEY=VALUE} options of CSV inputs, by input name
  * @param parameters the text of each {@code $NAME} in the SQL, the condition and the checks
  * @param inspection present if the request only reads its table
@@ -57,6 +58,7 @@ public record QueryRequest(
     @Nullable Boolean isAdaptive,
     @Nullable String where,
     List<String> keys,
+    Map<String, String> inputVersions,
     Map<String, List<String>> csvOptions,
     Map<String, String> parameters,
     @Nullable Inspection inspection) {
@@ -77,6 +79,12 @@ public record QueryRequest(
     // A client of release 0.1.0 sends no properties.
     properties = properties == null ? Map.of() : Map.copyOf(properties);
     keys = keys == null ? List.of() : List.copyOf(keys);
+    inputVersions = inputVersions == null ? Map.of() : Map.copyOf(inputVersions);
+    if (!inputs.keySet().containsAll(inputVersions.keySet())) {
+      throw StagewriteException.ofInvalidInput(
+          "Versions are given for %s, but the inputs are %s",
+          inputVersions.keySet(), inputs.keySet());
+    }
     csvOptions = csvOptions == null ? Map.of() : Map.copyOf(csvOptions);
     parameters = parameters == null ? Map.of() : Map.copyOf(parameters);
     if (!inputs.keySet().containsAll(csvOptions.keySet())) {
@@ -119,6 +127,7 @@ public record QueryRequest(
         List.of(),
         Map.of(),
         Map.of(),
+        Map.of(),
         null);
   }
 
@@ -135,6 +144,11 @@ public record QueryRequest(
   /** Returns a copy with another {@code sql}. */
   public QueryRequest withSql(String value) {
     return copyWith(options -> options.sql = value);
+  }
+
+  /** Returns a copy with other {@code inputVersions}. */
+  public QueryRequest withInputVersions(Map<String, String> value) {
+    return copyWith(options -> options.inputVersions = value);
   }
 
   /** Returns a copy with other {@code csvOptions}. */
@@ -264,6 +278,7 @@ public record QueryRequest(
     private @Nullable String where = where();
     private List<String> keys = keys();
     private @Nullable Inspection inspection = inspection();
+    private Map<String, String> inputVersions = inputVersions();
     private Map<String, List<String>> csvOptions = csvOptions();
     private Map<String, String> parameters = parameters();
     private WriteMode mode = mode();
@@ -297,6 +312,7 @@ public record QueryRequest(
           isAdaptive,
           where,
           keys,
+          inputVersions,
           csvOptions,
           parameters,
           inspection);
@@ -333,6 +349,7 @@ public record QueryRequest(
     if (!keys.isEmpty()) {
       options.put("key", encodeOption(keys));
     }
+    inputVersions.forEach((name, version) -> options.put("input-version " + name, version));
     csvOptions.forEach((name, values) -> options.put("csv-option " + name, encodeOption(values)));
     parameters.forEach((name, value) -> options.put("parameter " + name, value));
     if (sortBy != null) {

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,13 @@ public final class QueryOptions {
   private Map<String, String> properties = new LinkedHashMap<>();
 
   @Option(
+      names = "--input-version",
+      paramLabel = "NAME=VERSION",
+      description =
+          "Reads an Iceberg input at a version number, snapshot id, tag or branch. Repeatable.")
+  private Map<String, String> inputVersions = new TreeMap<>();
+
+  @Option(
       names = "--csv-option",
       paramLabel = "INPUT.KEY=VALUE",
       description =
@@ -175,6 +183,7 @@ public final class QueryOptions {
         .withTimeZone(timeZone)
         .withSortBy(sortBy.isEmpty() ? null : String.join(",", sortBy))
         .withChecks(checks)
+        .withInputVersions(inputVersions)
         .withCsvOptions(CsvOptions.groupByInput(csvOptions, locations.keySet()))
         .withParameters(parameters.getValues())
         .withProperties(properties)
@@ -223,6 +232,7 @@ public final class QueryOptions {
         || !keys.isEmpty()
         || getMode().isRewrite()
         || !checks.isEmpty()
+        || !inputVersions.isEmpty()
         || !csvOptions.isEmpty()
         || !parameters.getValues().isEmpty()
         || !sortBy.isEmpty()

@@ -26,8 +26,12 @@ public record InputInventory(Map<String, Entry> inputs) {
   private static final RecordFormat<InputInventory> FORMAT =
       RecordFormat.of("inventory", InputInventory.class, 2);
 
-  /** One input: its files, or the snapshot of an Iceberg table that has one. */
-  public record Entry(List<ObjectInfo> files, @Nullable Long snapshotId) {}
+  /**
+   * One input: its files, or the snapshot of an Iceberg table that has one, and the {@code version}
+   * by which the user selected it.
+   */
+  public record Entry(
+      List<ObjectInfo> files, @Nullable Long snapshotId, @Nullable String version) {}
 
   static Optional<InputInventory> find(Job job) {
     return FORMAT.findRecord(job.getTable().getStore(), job.getAttachment(ATTACHMENT_NAME));
@@ -85,7 +89,7 @@ public record InputInventory(Map<String, Entry> inputs) {
   }
 
   private static Optional<String> describeAdditions(Entry pinned, Entry current) {
-    if (!Objects.equals(pinned.snapshotId(), current.snapshotId())) {
+    if (pinned.version() == null && !Objects.equals(pinned.snapshotId(), current.snapshotId())) {
       return Optional.of("the snapshot " + current.snapshotId());
     }
     Set<Location> pinnedLocations =

@@ -39,7 +39,7 @@ final class InputLocator {
   record Content(@Nullable TableMetadata metadata, List<ObjectInfo> files) {
     InputInventory.Entry toInventoryEntry() {
       Snapshot snapshot = metadata == null ? null : metadata.currentSnapshot();
-      return new InputInventory.Entry(files, snapshot == null ? null : snapshot.snapshotId());
+      return new InputInventory.Entry(files, snapshot == null ? null : snapshot.snapshotId(), null);
     }
   }
 

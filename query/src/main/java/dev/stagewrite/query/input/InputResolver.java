@@ -14,14 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes the content of inputs, and reads their schemas. Its threads share the engine under its
  * monitor.
  */
 public final class InputResolver {
-  private static final int CONCURRENT_INPUT_COUNT = 4;
+  private static final int CONCURRENT_INPUT_COUNT = 8;
 
   private final Environment environment;
   private final Engine engine;
@@ -66,15 +68,19 @@ public final class InputResolver {
     return files;
   }
 
-  /** Opens inputs concurrently, and returns them by name. */
-  public Map<String, InputSource> openInputs(Map<String, List<Location>> locationsByName) {
+  /** Opens inputs concurrently, and returns them by name. {@code versions} selects snapshots. */
+  public Map<String, InputSource> openInputs(
+      Map<String, List<Location>> locationsByName, Map<String, String> versions) {
     Map<String, InputSource> sources = new ConcurrentSkipListMap<>();
     environment
         .parallelism()
         .limitTo(CONCURRENT_INPUT_COUNT)
         .forEach(
             List.copyOf(locationsByName.entrySet()),
-            input -> sources.put(input.getKey(), openInput(input.getKey(), input.getValue())));
+            input ->
+                sources.put(
+                    input.getKey(),
+                    openInput(input.getKey(), input.getValue(), versions.get(input.getKey()))));
     return sources;
   }
 
@@ -82,6 +88,11 @@ public final class InputResolver {
    * Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV.
    */
   public InputSource openInput(String name, List<Location> givenLocations) {
+    return openInput(name, givenLocations, null);
+  }
+
+  private InputSource openInput(
+      String name, List<Location> givenLocations, @Nullable String version) {
     List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     InputLocator.Content content = locator.locateInput(name, givenLocations);
     inventory.put(name, content.toInventoryEntry());
@@ -94,8 +105,23 @@ public final class InputResolver {
       throw StagewriteException.ofInvalidInput("Input '%s' has CSV options, but is not CSV", name);
     }
     if (metadata != null) {
+      Snapshot snapshot = metadata.currentSnapshot();
+      if (version != null) {
+        snapshot = SnapshotSelector.selectSnapshot(name, metadata, version);
+        inventory.put(name, new InputInventory.Entry(List.of(), snapshot.snapshotId(), version));
+      }
       return new IcebergSource(
-          environment, name, locations.get(0), metadata, metadata.currentSnapshot());
+          environment,
+          name,
+          locations.get(0),
+          metadata,
+          snapshot,
+          SnapshotSelector.selectSchema(metadata, snapshot, version),
+          parquetOptions.keepsNanoseconds());
+    }
+    if (version != null) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has the version '%s', but is not an Iceberg table", name, version);
     }
     List<ObjectInfo> files = content.files();
     if (isCsv) {

@@ -53,6 +53,8 @@ public final class UnprunedInputs {
                 location ->
                     Json.MAPPER.convertValue(location, Location.class).removeTrailingSlash())
             .toList();
+    boolean keepsNanoseconds =
+        TableProperties.getFormatVersion(TableProperties.getWriterProperties(job.getPlan())) >= 3;
     if (!entry.files().isEmpty()) {
       return Optional.of(
           new ParquetSource(
@@ -60,11 +62,7 @@ public final class UnprunedInputs {
               name,
               locations,
               entry.files(),
-              new ReadOptions(
-                  TableProperties.getFormatVersion(
-                          TableProperties.getWriterProperties(job.getPlan()))
-                      >= 3,
-                  column -> false)));
+              new ReadOptions(keepsNanoseconds, column -> false)));
     }
     TableMetadata metadata = new InputLocator(environment).locateInput(name, locations).metadata();
     Snapshot snapshot =
@@ -76,6 +74,14 @@ public final class UnprunedInputs {
           "Job '%s' read snapshot %d of input '%s', which %s no longer has",
           job.getId(), entry.snapshotId(), name, locations);
     }
-    return Optional.of(new IcebergSource(environment, name, locations.get(0), metadata, snapshot));
+    return Optional.of(
+        new IcebergSource(
+            environment,
+            name,
+            locations.get(0),
+            metadata,
+            snapshot,
+            SnapshotSelector.selectSchema(metadata, snapshot, entry.version()),
+            keepsNanoseconds));
   }
 }

@@ -160,7 +160,8 @@ public final class QueryPlanner {
             engine,
             request.csvOptions(),
             new ReadOptions(keepsNanoseconds, column -> false));
-    Map<String, InputSource> sources = resolver.openInputs(request.inputs());
+    Map<String, InputSource> sources =
+        resolver.openInputs(request.inputs(), request.inputVersions());
     Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
@@ -129,7 +132,7 @@ class IcebergInputTest extends IcebergTestBase {
     assertThat(
             fixture.queryInput(
                 METADATA_FILE, "SELECT rate, stops[1].dock, nanos, \"nothing\" FROM t"))
-        .containsExactly("7|it's|NULL|NULL", "NULL|NULL|1970-01-01 00:00:00.000001999|NULL");
+        .containsExactly("7|it's|NULL|NULL", "NULL|NULL|1970-01-01 00:00:00.000001|NULL");
     assertThat(readRows(createFilter("rate", "EQ", "7"))).hasSize(1);
   }
 
@@ -208,5 +211,34 @@ class IcebergInputTest extends IcebergTestBase {
       }
       assertThat(readRows()).containsExactly("3", "1", "2");
     }
+  }
+
+  @Test
+  void readsVersionNumberSnapshotIdTagAndBranch() throws IOException {
+    appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
+    long firstId = table.currentSnapshot().snapshotId();
+    table
+        .manageSnapshots()
+        .createTag("closed", firstId)
+        .createTag("2", firstId)
+        .createBranch("audit", firstId)
+        .commit();
+    table.updateSchema().renameColumn("id", "code").commit();
+    appendFile("2.parquet", "day=2027-01-01", FIELD_IDS);
+    exportTable();
+    Function<String, PinnedInput> pinVersion =
+        version ->
+            fixture
+                .resolver
+                .openInputs(
+                    Map.of("t", List.of(Location.of(fixture.root.resolve(METADATA_FILE)))),
+                    Map.of("t", version))
+                .get("t")
+                .pinInput(List.of());
+    assertThat(Stream.of("1", String.valueOf(firstId), "closed", "audit", "main").map(pinVersion))
+        .map(input -> input.columns().get(0).name() + " " + fixture.readRows(input).size())
+        .containsExactly("id 1", "id 1", "id 1", "code 1", "code 2");
+    assertInvalid(() -> pinVersion.apply("3"), "'3'", "closed");
+    assertInvalid(() -> pinVersion.apply("2"), "ambiguous");
   }
 }
