@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -119,6 +120,9 @@ public final class ScanBenchmark implements Callable<Integer> {
   @Option(names = "--scans", description = "A regular expression for the names of the scans.")
   private String namePattern = ".*";
 
+  @Option(names = "--enums", description = "Lets the scan function return text columns as an ENUM.")
+  private boolean usesEnums;
+
   private final Environment environment = Environment.of(new LocalObjectStore());
 
   /** Runs the benchmark. */
@@ -197,6 +201,9 @@ public final class ScanBenchmark implements Callable<Integer> {
         if (functionScan == null) {
           System.out.println(scan.name() + " is not supported by the scan function");
           return;
+        }
+        if (usesEnums) {
+          functionScan.selectEnumColumns(input.listColumnNames(), Set.of());
         }
         List<String> actual = new ArrayList<>();
         function.runWithFile(

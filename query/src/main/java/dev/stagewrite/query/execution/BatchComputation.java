@@ -151,10 +151,8 @@ final class BatchComputation implements AutoCloseable {
         .max(Comparator.comparingLong(SplitScan::getSizeBytes))
         .ifPresent(
             scan -> {
-              scanReader =
-                  scan.chooseReader(
-                      stage.hints().firstRankWindow(),
-                      () -> listLabels(sources, engine.getEngine()));
+              scanReader = scan.chooseReader(() -> listLabels(sources, engine.getEngine()));
+
               // Its view decides the ENUM type of the others.
               Collections.swap(orderedSources, 0, orderedSources.indexOf(scan));
             });

@@ -3,13 +3,12 @@ package dev.stagewrite.query.execution;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.scan.EnumColumns;
 import dev.stagewrite.query.input.scan.FunctionScan;
-import dev.stagewrite.query.input.scan.OutrankedRows;
+import dev.stagewrite.query.input.scan.ReaderSelector;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ScanSource;
@@ -47,20 +46,15 @@ final class SplitScan implements BatchSource {
    *
    * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
    */
-  ScanReader chooseReader(@Nullable FirstRankWindow window, Supplier<Set<String>> otherLabels) {
+  ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
     FunctionScan scan = FunctionScan.findScan(files, listKeyFilters()).orElse(null);
     if (scan == null) {
       return ScanReader.DUCKDB;
     }
-    if (window != null) {
-      OutrankedRows.skipRows(scan.file(), window);
-    }
     if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
       scan.selectEnumColumns(source.enumCandidates(), otherLabels.get());
     }
-    if (getSizeBytes() > SMALL_INPUT_BYTES
-        && window == null
-        && !scan.file().isFasterThanDuckDb(scan.filters())) {
+    if (getSizeBytes() > SMALL_INPUT_BYTES && !ReaderSelector.isFunctionFaster(scan)) {
       return ScanReader.DUCKDB;
     }
     functionScan = scan;

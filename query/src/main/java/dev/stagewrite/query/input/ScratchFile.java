@@ -12,15 +12,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local file for fetched input. It lies in memory while the process's budget allows, and on disk
- * otherwise. A closed memory file is kept for a few seconds and overwritten by the next fetch,
+ * otherwise. A closed memory file is kept for half a minute and overwritten by the next fetch,
  * which saves allocating and zeroing its pages (journal/input-fetch.md).
  */
 public final class ScratchFile implements AutoCloseable {
@@ -31,7 +34,7 @@ public final class ScratchFile implements AutoCloseable {
   private static final int MAXIMUM_OVERSIZE_FACTOR = 8;
 
   private static final Optional<Path> MEMORY_ROOT = ScratchSpace.findMemoryRoot();
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Executor EXPIRY_EXECUTOR =
       CompletableFuture.delayedExecutor(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run);
 
@@ -78,20 +81,18 @@ public final class ScratchFile implements AutoCloseable {
       return Optional.empty();
     }
     synchronized (IDLE_FILES) {
-      ScratchFile file =
-          IDLE_FILES.stream()
-              .filter(
-                  idle ->
-                      idle.sizeBytes <= MAXIMUM_OVERSIZE_FACTOR * sizeBytes + SMALL_FILE_BYTES
-                          && sizeBytes <= 2 * idle.sizeBytes + SMALL_FILE_BYTES)
-              .findFirst()
-              .orElse(null);
+      ScratchFile file = findIdleFile(sizeBytes);
       long growthBytes = Math.max(0, sizeBytes - (file == null ? 0 : file.sizeBytes));
-      // Half of the free space is left to other processes.
-      if (growthBytes > 0
-          && (memoryBytes + growthBytes > MEMORY_BUDGET_BYTES
-              || growthBytes > MEMORY_ROOT.get().toFile().getUsableSpace() / 2)) {
-        return Optional.empty();
+      for (Iterator<ScratchFile> oldest = IDLE_FILES.descendingIterator();
+          !hasRoom(growthBytes); ) {
+        if (!oldest.hasNext()) {
+          return Optional.empty();
+        }
+        ScratchFile idle = oldest.next();
+        if (!idle.equals(file)) {
+          oldest.remove();
+          idle.deleteFile();
+        }
       }
       if (file == null) {
         file = new ScratchFile(MEMORY_ROOT.get(), true);
@@ -102,6 +103,23 @@ public final class ScratchFile implements AutoCloseable {
       memoryBytes += growthBytes;
       return Optional.of(file);
     }
+  }
+
+  /** Returns the smallest idle file that needs no new page, or else the one that needs fewest. */
+  private static @Nullable ScratchFile findIdleFile(long sizeBytes) {
+    return IDLE_FILES.stream()
+        .filter(idle -> idle.sizeBytes <= MAXIMUM_OVERSIZE_FACTOR * sizeBytes + SMALL_FILE_BYTES)
+        .min(
+            Comparator.<ScratchFile, Boolean>comparing(idle -> idle.sizeBytes < sizeBytes)
+                .thenComparingLong(idle -> Math.abs(idle.sizeBytes - sizeBytes)))
+        .orElse(null);
+  }
+
+  /** Half of the free space is left to other processes. */
+  private static boolean hasRoom(long growthBytes) {
+    return growthBytes == 0
+        || (memoryBytes + growthBytes <= MEMORY_BUDGET_BYTES
+            && growthBytes <= MEMORY_ROOT.orElseThrow().toFile().getUsableSpace() / 2);
   }
 
   /** Returns an empty file below {@code root}, or fails if {@code sizeBytes} do not fit there. */
@@ -134,7 +152,8 @@ public final class ScratchFile implements AutoCloseable {
    * a full file system as an error where a mapping would fault.
    */
   public RangeSink createSink(FileChannel channel) throws IOException {
-    if (mapping.capacity() == 0 && channel.size() > SMALL_FILE_BYTES) {
+    if (Math.min(channel.size(), Integer.MAX_VALUE)
+        > mapping.capacity() * 9L / 8 + SMALL_FILE_BYTES) {
       mapping =
           channel.map(
               FileChannel.MapMode.READ_WRITE, 0, Math.min(channel.size(), Integer.MAX_VALUE));

@@ -2,8 +2,8 @@ package dev.stagewrite.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.input.FirstRankWindow;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
 import java.util.ArrayList;
@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     reads no input that can be divided
  * @param smallInputs the inputs that every batch reads whole
  * @param columnsRead the columns that the query needs, by input name
- * @param firstRankWindow lets a batch skip rows of the split input; the result is the same without
- *     it
+ * @param firstRankWindow a hint that is ignored
  * @param enumCandidates the text columns that a batch may read as one ENUM type, by input name; the
  *     result is the same without them
  */
@@ -41,7 +40,7 @@ record QueryPlanV1(
     List<PinnedInput> smallInputs,
     Map<String, Set<String>> columnsRead,
     @Nullable Exchange exchange,
-    @Nullable FirstRankWindow firstRankWindow,
+    @Nullable JsonNode firstRankWindow,
     @Nullable Map<String, Set<String>> enumCandidates,
     long targetFileSizeBytes,
     List<String> checks) {
@@ -62,7 +61,7 @@ record QueryPlanV1(
   QueryPlan convertPlan() {
     List<StagePlan> stages = new ArrayList<>();
     List<StageSource> sources = new ArrayList<>();
-    StageHints hints = new StageHints(List.of(), List.of(), null, firstRankWindow);
+    StageHints hints = StageHints.NONE;
     if (splitInput != null && exchange != null) {
       stages.add(
           new StagePlan(

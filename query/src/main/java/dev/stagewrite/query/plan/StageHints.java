@@ -1,6 +1,5 @@
 package dev.stagewrite.query.plan;
 
-import dev.stagewrite.query.input.FirstRankWindow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,21 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param joinOptions the joins of two PARTITIONED sources
  * @param unreducedSql if the last operator is a partial aggregate, DISTINCT or top-N: a query of
  *     the same columns without that operator. Either query is right for any batch.
- * @param firstRankWindow lets a batch skip rows of the only SPLIT scan
  */
 public record StageHints(
-    List<String> disabledOptimizers,
-    List<JoinOption> joinOptions,
-    @Nullable String unreducedSql,
-    @Nullable FirstRankWindow firstRankWindow) {
+    List<String> disabledOptimizers, List<JoinOption> joinOptions, @Nullable String unreducedSql) {
   /** No hints. */
   public static final StageHints NONE = of(List.of(), List.of(), null);
 
-  /** Returns hints without a window. */
+  /** Returns the hints of the arguments. */
   public static StageHints of(
       List<String> disabledOptimizers,
       List<JoinOption> joinOptions,
       @Nullable String unreducedSql) {
-    return new StageHints(disabledOptimizers, joinOptions, unreducedSql, null);
+    return new StageHints(disabledOptimizers, joinOptions, unreducedSql);
   }
 }

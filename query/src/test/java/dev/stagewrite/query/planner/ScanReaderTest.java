@@ -24,7 +24,7 @@ class ScanReaderTest {
     fixture = new QueryFixture(directory);
     fixture.addInput(
         "e",
-        "SELECT range AS id, (hash(range) >> 1)::BIGINT AS v, 'type' || range % 3 AS s FROM range(400000)",
+        "SELECT range AS id, (hash(range) >> 1)::BIGINT AS v, 'type' || range % 3 AS s, range % 10 AS digit FROM range(400000)",
         2);
     fixture.addInput("small", "FROM range(100)", 2);
   }
@@ -41,7 +41,8 @@ class ScanReaderTest {
       textBlock =
           """
           DUCKDB              | SELECT v FROM e
-          FUNCTION            | SELECT v FROM e WHERE v IN (4000000000000000000, 5000000000000000000)
+          DUCKDB              | SELECT v FROM e WHERE digit <> 3
+          FUNCTION            | SELECT v FROM e WHERE digit IN (2, 7)
           FUNCTION            | FROM small
           FUNCTION_WITH_ENUMS | SELECT s, id FROM e
           FUNCTION_WITH_ENUMS | SELECT s, sum(id) AS total FROM e GROUP BY s

@@ -5,6 +5,7 @@ import dev.stagewrite.query.input.ValueSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,11 @@ final class ColumnFilter {
     for (int id = 0; id < dictionary.getCount(); id++) {
       matches[id] = (byte) (acceptsValue(dictionary, id) ? 1 : 0);
     }
+  }
+
+  /** Returns the fraction of the loaded dictionary's values that pass. */
+  double getPassingFraction() {
+    return IntStream.range(0, matches.length - 1).map(id -> matches[id]).average().orElse(1);
   }
 
   private boolean acceptsValue(Values dictionary, int id) {

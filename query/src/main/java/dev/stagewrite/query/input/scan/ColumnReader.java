@@ -194,6 +194,21 @@ final class ColumnReader implements AutoCloseable {
     return dictionary;
   }
 
+  /** Returns the fraction of the first dictionary's values that pass; 1 without a dictionary. */
+  double estimatePassingFraction() {
+    Page page = pages.get(0).dictionary();
+    if (page == null || !hasFilters()) {
+      return 1;
+    }
+    try {
+      loadDictionary(page);
+      return filter.getPassingFraction();
+    } catch (IOException e) {
+      // The scan reports the failure, if it needs this dictionary.
+      return 1;
+    }
+  }
+
   private void decodeRows(int rowCount) throws IOException {
     nextRow += rowCount;
     input.discardConsumedBytes();

@@ -8,7 +8,6 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,6 @@ final class ScanCursor implements AutoCloseable {
   private final List<VectorWriter> writers = new ArrayList<>();
   private final long[] selection = new long[BLOCK_ROW_COUNT / Long.SIZE];
   private final int[] filteredRows;
-  private final BitSet skippedRows;
   private int[] selectedRows = ALL_ROWS;
   private int selectedCount;
   private int copiedCount;
@@ -49,7 +47,6 @@ final class ScanCursor implements AutoCloseable {
       throws IOException {
     channel = FileChannel.open(file.getPath());
     rowCount = file.getRowCount();
-    skippedRows = file.getSkippedRows();
     chunkCapacity = (int) Math.min(NativeFunction.VECTOR_SIZE.callForLong(), rowCount);
     filteredRows = new int[(int) Math.min(BLOCK_ROW_COUNT, rowCount)];
     for (int index = 0; index < file.getColumns().size(); index++) {
@@ -122,7 +119,6 @@ final class ScanCursor implements AutoCloseable {
     int wordCount = (blockRowCount + 63) / 64;
     Arrays.fill(selection, -1L);
     selection[wordCount - 1] >>>= -blockRowCount & 63;
-    removeSkippedRows(firstRow, blockRowCount);
     for (ColumnReader reader : readersInFilterOrder) {
       activeReader = reader;
       reader.loadBlock(firstRow, blockRowCount);
@@ -144,15 +140,6 @@ final class ScanCursor implements AutoCloseable {
       }
     }
     return rows;
-  }
-
-  private void removeSkippedRows(long firstRow, int blockRowCount) {
-    if (firstRow < skippedRows.length()) {
-      long[] words = skippedRows.get((int) firstRow, (int) firstRow + blockRowCount).toLongArray();
-      for (int index = 0; index < words.length; index++) {
-        selection[index] &= ~words[index];
-      }
-    }
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.stagewrite.query.input.scan;
 
 import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.ValueSet;
 import dev.stagewrite.query.input.parquet.CopiedRowGroup;
 import dev.stagewrite.query.input.parquet.PageHeaderReader;
 import java.io.IOException;
@@ -9,13 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
@@ -42,7 +37,6 @@ public final class ScanFile {
   private final ByteBuffer mapping;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
-  private BitSet skippedRows = new BitSet();
   private EnumColumns enumColumns = EnumColumns.NONE;
   private long rowCount;
   private int pageCount;
@@ -198,25 +192,6 @@ public final class ScanFile {
         + lengthBytes;
   }
 
-  /**
-   * Returns whether the scan is expected to beat DuckDB's reader on a large file. A quarter of its
-   * columns must be ENUMs, or it must apply a filter. Its Snappy library is the slower one, which
-   * of all filters only IN makes up for, because DuckDB's reader applies those to no single row.
-   */
-  public boolean isFasterThanDuckDb(Map<String, ValueSet> filters) {
-    if (4 * enumColumns.names().size() >= columns.size()) {
-      return true;
-    }
-    boolean hasSnappy =
-        pagesByColumn.stream()
-            .flatMap(List::stream)
-            .anyMatch(page -> page.codec() == CompressionCodec.SNAPPY);
-    Map<String, ValueSet> decisiveFilters = new HashMap<>(filters);
-    decisiveFilters.values().removeIf(values -> hasSnappy && values.intervals().size() < 2);
-    return columns.stream()
-        .anyMatch(column -> !new ColumnFilter(column, decisiveFilters).isEmpty());
-  }
-
   public Signature getSignature() {
     return new Signature(columns, enumColumns);
   }
@@ -247,14 +222,5 @@ public final class ScanFile {
 
   public EnumColumns getEnumColumns() {
     return enumColumns;
-  }
-
-  /** Sets the rows that a scan leaves out. */
-  void setSkippedRows(BitSet skippedRows) {
-    this.skippedRows = skippedRows;
-  }
-
-  BitSet getSkippedRows() {
-    return skippedRows;
   }
 }

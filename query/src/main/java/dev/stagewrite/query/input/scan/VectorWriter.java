@@ -32,6 +32,8 @@ final class VectorWriter implements AutoCloseable {
     int[] indexes = reader.getIndexes();
     if (widthBytes == 16) {
       gatherPairs(values.getWords(), indexes, rows, start, count);
+    } else if (indexes != ScanCursor.ALL_ROWS && rows == ScanCursor.ALL_ROWS) {
+      gatherWords(values.getWords(), indexes, start, count);
     } else if (indexes != ScanCursor.ALL_ROWS) {
       gatherWords(values.getWords(), indexes, rows, start, count);
     } else if (rows != ScanCursor.ALL_ROWS) {
