@@ -93,3 +93,27 @@ while a chunk is still in cache might save 10. The first batch of a process cost
 They were the default, on the guess that current readers handle them. Spark with Iceberg 1.5 to 1.10 fails on them by default, and
 fastparquet silently misread 998 of 1,000 timestamps. The default is now PLAIN and dictionary encodings, as in Iceberg's writer. The
 switch is a table property, since a table's readers decide it. It is resolved into the plan, so that all attempts of a job agree.
+
+## Tuning for PLAIN
+
+Thread CPU time to encode one reference batch from an in-memory table, the best of 10 to 20 repeats on a loaded machine, where 10% is
+noise. Comet writes 36.5 MB.
+
+| Variant | ms | MB | Kept |
+|---|---|---|---|
+| Delta encodings | 343 | 33.3 | As an option |
+| PLAIN | 608, 635 | 36.7 | |
+| zstd `minMatch` 4 to 7, `hashLog` 8 or 14 | 568 to 729 | 36.7 | No |
+| zstd level -1 | 659 | 37.2 | No |
+| Integer dictionaries of 131,072 entries | 718 | 37.9 | No |
+| A search for matches that saves 3% in place of 15% | 651 | 35.6 | Yes, at 5% |
+| Pages of 57,344 values | 560 | 36.2 | While at most 48 columns are open |
+| The last two together | 541 to 567 | 35.5 | Yes |
+| Copying short strings by words in place of `Unsafe.copyMemory` | No change | | No |
+
+I expected large dictionaries to replace the delta encodings; they were slower and larger. zstd is now half of the encoder's profile, at about
+one sequence for each 8-byte value, and none of its parameters changed that. An encoder that cost nothing else would be at most twice as fast.
+
+Wide nested rows were slow in the query, not in the encoder. For 1.5 million rows, DuckDB built a `MAP` of four constant keys in
+2,457 ms, `map_from_entries` in 3,610 ms, and a cast of a struct to the same map in 299 ms; encoding the whole row takes 950 ms.
+`MapLiterals` rewrites the first form to the last.

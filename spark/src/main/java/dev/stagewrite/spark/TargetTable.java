@@ -3,15 +3,24 @@ package dev.stagewrite.spark;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.SortOrderAssigner;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SortDirection;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
@@ -147,10 +156,38 @@ final class TargetTable implements SupportsWrite {
       return;
     }
     // Refuses invalid columns and partition fields before the query's shuffle stages run.
+    TableDefinition definition = request.assignDefinition(head);
     SchemaAssigner.checkTimeZone(
-        request.assignDefinition(head),
-        mode,
-        DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone()));
-    new QueryWriter(request, rows).writeRows();
+        definition, mode, DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone()));
+    if (!TableProperties.listChecks(head, options.tableProperties(), mode).isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s has stored checks, which the Spark connector cannot run. Write to another table, and publish it with 'stagewrite run'",
+          table.getLocation());
+    }
+    SortOrder order = SortOrderAssigner.inheritOrder(definition.parseSpec().schema(), head);
+    new QueryWriter(request, order.isSorted() ? sortTaskRows(rows, order) : rows).writeRows();
+  }
+
+  private static Dataset<Row> sortTaskRows(Dataset<Row> rows, SortOrder order) {
+    return rows.sortWithinPartitions(
+        order.fields().stream()
+            .map(
+                field -> {
+                  Column column = selectField(order.schema(), field.sourceId());
+                  boolean isNullsFirst = field.nullOrder() == NullOrder.NULLS_FIRST;
+                  if (field.direction() == SortDirection.DESC) {
+                    return isNullsFirst ? column.desc_nulls_first() : column.desc_nulls_last();
+                  }
+                  return isNullsFirst ? column.asc_nulls_first() : column.asc_nulls_last();
+                })
+            .toArray(Column[]::new));
+  }
+
+  private static Column selectField(Schema schema, int fieldId) {
+    String name = schema.findField(fieldId).name();
+    Integer parentId = TypeUtil.indexParents(schema.asStruct()).get(fieldId);
+    return parentId == null
+        ? new Column("`" + name.replace("`", "``") + "`")
+        : selectField(schema, parentId).getField(name);
   }
 }

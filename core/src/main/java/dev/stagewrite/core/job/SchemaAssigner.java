@@ -54,6 +54,7 @@ public final class SchemaAssigner {
                     columns.identifierFieldIds()))
             : evolveSchema(metadata, columns, mode);
     return TableDefinition.of(PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata))
+        .withInheritedSortOrder(metadata != null && metadata.sortOrder().isSorted())
         .withWriterProperties(
             metadata == null ? Map.of() : TableProperties.selectWriterProperties(metadata));
   }

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param specJson the partition spec
  * @param writerProperties the table's properties that affect how data files are encoded
  * @param sortOrderJson the sort order that the commit makes the default; null keeps the table's
+ * @param hasSortOrder whether the table has a sort order after the job; null in format version 1
  */
 public record TableDefinition(
     JsonNode schemaJson,
     JsonNode specJson,
     Map<String, String> writerProperties,
-    @Nullable JsonNode sortOrderJson) {
+    @Nullable JsonNode sortOrderJson,
+    @Nullable Boolean hasSortOrder) {
   /** A plan of format version 1 has no {@code writerProperties}. */
   public TableDefinition {
     writerProperties =
@@ -37,7 +39,12 @@ public record TableDefinition(
 
   /** Returns a copy with other {@code writerProperties}. */
   public TableDefinition withWriterProperties(Map<String, String> value) {
-    return new TableDefinition(schemaJson, specJson, value, sortOrderJson);
+    return new TableDefinition(schemaJson, specJson, value, sortOrderJson, hasSortOrder);
+  }
+
+  /** Returns a copy with another {@code hasSortOrder}. */
+  public TableDefinition withInheritedSortOrder(boolean value) {
+    return new TableDefinition(schemaJson, specJson, writerProperties, sortOrderJson, value);
   }
 
   /** Returns a copy whose commit sets the table's sort order. */
@@ -46,7 +53,8 @@ public record TableDefinition(
         schemaJson,
         specJson,
         writerProperties,
-        Json.decodeValue(SortOrderParser.toJson(order).getBytes(UTF_8), JsonNode.class));
+        Json.decodeValue(SortOrderParser.toJson(order).getBytes(UTF_8), JsonNode.class),
+        order.isSorted());
   }
 
   /** Returns the definition of a spec and its schema. */
@@ -55,6 +63,7 @@ public record TableDefinition(
         Json.decodeValue(SchemaParser.toJson(spec.schema()).getBytes(UTF_8), JsonNode.class),
         Json.decodeValue(PartitionSpecParser.toJson(spec).getBytes(UTF_8), JsonNode.class),
         Map.of(),
+        null,
         null);
   }
 

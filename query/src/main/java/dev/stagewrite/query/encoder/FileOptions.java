@@ -10,8 +10,10 @@ import org.apache.iceberg.PartitionSpec;
  *
  * @param spec the partition spec, whose schema has the files' columns
  * @param hasDeltaEncodings see {@link TableProperties#DELTA_ENCODINGS}
+ * @param isSorted whether the table has a sort order
  */
-public record FileOptions(PartitionSpec spec, long targetFileSizeBytes, boolean hasDeltaEncodings) {
+public record FileOptions(
+    PartitionSpec spec, long targetFileSizeBytes, boolean hasDeltaEncodings, boolean isSorted) {
   /** Refuses a target size that is not positive. */
   public FileOptions {
     if (targetFileSizeBytes <= 0) {
@@ -22,7 +24,7 @@ public record FileOptions(PartitionSpec spec, long targetFileSizeBytes, boolean 
 
   /** Returns options with the default encodings. */
   public static FileOptions of(PartitionSpec spec, long targetFileSizeBytes) {
-    return new FileOptions(spec, targetFileSizeBytes, false);
+    return new FileOptions(spec, targetFileSizeBytes, false, false);
   }
 
   /** Returns the options that follow from the job's plan. */
@@ -32,6 +34,7 @@ public record FileOptions(PartitionSpec spec, long targetFileSizeBytes, boolean 
         targetFileSizeBytes,
         Boolean.parseBoolean(
             TableProperties.getWriterProperties(job.getPlan())
-                .get(TableProperties.DELTA_ENCODINGS)));
+                .get(TableProperties.DELTA_ENCODINGS)),
+        Boolean.TRUE.equals(job.getPlan().definition().hasSortOrder()));
   }
 }

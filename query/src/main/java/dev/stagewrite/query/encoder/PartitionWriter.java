@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionWriter {
   private static final int ROW_GROUP_ROW_COUNT = 1 << 20;
+
+  /** Readers skip sorted rows by row group, and ignore page indexes (journal/file-layout.md). */
+  private static final int SORTED_ROW_GROUP_ROW_COUNT = 1 << 18;
+
   private static final long MAXIMUM_ROW_GROUP_BYTES = 64L << 20;
   private static final int MINIMUM_ROW_GROUPS_PER_FILE = 3;
 
@@ -26,6 +30,7 @@ final class PartitionWriter {
   private final List<@Nullable ByteBuffer> partition;
   private final long targetFileBytes;
   private final long rowGroupBytes;
+  private final int rowGroupRowCount;
   private final Consumer<EncodedFile> sink;
   private final ColumnWriter[] columns;
   private final FieldReader.LeafConsumer leafWriter = this::writeLeaf;
@@ -45,6 +50,7 @@ final class PartitionWriter {
     this.schema = schema;
     this.partition = partition;
     this.sink = sink;
+    rowGroupRowCount = options.isSorted() ? SORTED_ROW_GROUP_ROW_COUNT : ROW_GROUP_ROW_COUNT;
     targetFileBytes = Math.min(options.targetFileSizeBytes(), Long.MAX_VALUE / 4);
     rowGroupBytes =
         Math.min(MAXIMUM_ROW_GROUP_BYTES, targetFileBytes / MINIMUM_ROW_GROUPS_PER_FILE);
@@ -66,7 +72,7 @@ final class PartitionWriter {
     }
     pendingRowCount += rows.count();
     updateSizes();
-    if (pendingRowCount >= ROW_GROUP_ROW_COUNT || hasFullRowGroup()) {
+    if (pendingRowCount >= rowGroupRowCount || hasFullRowGroup()) {
       finishRowGroup();
       while (finishedBytes > targetFileBytes + targetFileBytes / 2) {
         emitFile(targetFileBytes);

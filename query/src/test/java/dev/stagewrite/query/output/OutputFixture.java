@@ -46,7 +46,10 @@ final class OutputFixture implements AutoCloseable {
   List<EncodedFile> encodeFiles(String sql, PartitionSpec spec, long targetFileSizeBytes) {
     List<EncodedFile> files = new ArrayList<>();
     ResultWriter.encodeResult(
-        engine, sql, new FileOptions(spec, targetFileSizeBytes, hasDeltaEncodings), files::add);
+        engine,
+        sql,
+        new FileOptions(spec, targetFileSizeBytes, hasDeltaEncodings, false),
+        files::add);
     return files;
   }
 

@@ -176,6 +176,14 @@ class LayoutTest {
   }
 
   @Test
+  void writesSmallRowGroupsInASortedTable() {
+    QueryRequest request =
+        fixture.createRequest("SELECT -range AS k FROM range(300000)").withSortBy("k");
+    fixture.runJob(fixture.openJob(request), 1);
+    assertThat(listFiles(request.table()).get(0).splitOffsets()).hasSize(2);
+  }
+
+  @Test
   void combinesKeyRangesWithoutRepeatingARowGroup() {
     InputFile file =
         new InputFile(
