@@ -46,7 +46,7 @@ final class StoreAndCatalogTest {
         "--coordinators",
         "1",
         "--workers",
-        "0");
+        "1");
     new ObjectMapper()
         .readTree(directory.resolve("cluster/cluster.json").toFile())
         .get("variables")
@@ -82,7 +82,23 @@ final class StoreAndCatalogTest {
           spark, "TIMESTAMP AS OF timestamp_micros(" + snapshots.get(1).getLong(1) + ")", 200);
       assertThat(spark.sql("SHOW TABLES IN stagewrite.billing").first().getString(1))
           .isEqualTo("invoices");
+      assertAppendFollowsSortOrder(spark);
     }
+  }
+
+  private void assertAppendFollowsSortOrder(SparkSession spark) throws Exception {
+
+    runCommandLine(
+        "run",
+        "--sql",
+        "SELECT 0::BIGINT AS id WHERE false",
+        "--sort-by",
+        "id DESC",
+        "--table",
+        TABLE + "_sorted");
+    createWriter(spark.range(0, 3, 1, 1).toDF(), "append").save(TABLE + "_sorted");
+    assertThat(spark.table("stagewrite.billing.invoices_sorted").collectAsList())
+        .hasToString("[[2], [1], [0]]");
   }
 
   @Test

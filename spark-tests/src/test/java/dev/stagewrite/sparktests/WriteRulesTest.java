@@ -82,6 +82,17 @@ final class WriteRulesTest {
   }
 
   @Test
+  void refusesStoredChecksBeforeTheQueryRuns() {
+    assertThatThrownBy(
+            () ->
+                createWriter(spark.range(1).toDF(), "append")
+                    .option("property.stagewrite.check.positive", "FROM t WHERE id < 0")
+                    .save(table.toString()))
+        .hasMessageContaining("stored checks");
+    assertThat(table.resolve("data")).doesNotExist();
+  }
+
+  @Test
   void findsNegativeZeroByAFilterOnZero() {
     appendRows(spark.range(0, 3, 1, 1).selectExpr("-0.1d * id AS discount"), "a");
     assertThat(readTable(spark, table).where("discount = 0").collectAsList()).hasSize(1);

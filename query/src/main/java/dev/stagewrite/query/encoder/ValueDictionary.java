@@ -8,6 +8,7 @@ import java.util.Arrays;
 final class ValueDictionary {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int INITIAL_SLOT_COUNT = 16;
+  private static final int PROBE_COUNT = 8192;
 
   private ValueBuffer values;
 
@@ -39,9 +40,11 @@ final class ValueDictionary {
 
   /**
    * Writes the id of each value of {@code source}. Stops and returns false once there are more than
-   * {@code maximumCount} distinct values.
+   * {@code maximumCount} distinct values, or once a first page starts with almost no repeated
+   * value.
    */
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
+    boolean wasEmpty = values.getCount() == 0;
     for (int index = 0; index < source.getCount(); index++) {
       index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
       if (index == source.getCount()) {
@@ -49,7 +52,11 @@ final class ValueDictionary {
       }
       ids[index] = findId(source, index);
       if (ids[index] < 0) {
-        if (values.getCount() >= maximumCount) {
+        if (values.getCount() >= maximumCount
+            || (maximumCount < source.getCount()
+                && values.getCount() == PROBE_COUNT
+                && wasEmpty
+                && index < PROBE_COUNT + PROBE_COUNT / 32)) {
           return false;
         }
         ids[index] = values.getCount();
