@@ -85,6 +85,7 @@ class CsvInputTest extends InputTestBase {
     assertThat(fixture.openInput("rates.csv").checkColumns(Set.of("k"))).isEmpty();
     assertInvalid(() -> openCsv("k,v\na,$9.50\nb,$10.25\n"), "'$9.50'", "symbol");
     assertInvalid(() -> openCsv("k,v\na,13/1/2027\nb,1/14/2027\n"), "'1/14/2027'", "format");
+    assertInvalid(() -> openCsv("k,v\na,9.50\nb,about 3\nc,10.25\n"), "'about 3'");
     assertMaximum("9.50|n/a|10.50|-", "DECIMAL(18,2)|10.50", "null=n/a", "null=-");
     assertMaximum("9.50|n/a", "VARCHAR|n/a", "type.v=varchar");
     assertMaximum("9.50|NaN", "DOUBLE|nan", "type.v=DOUBLE");

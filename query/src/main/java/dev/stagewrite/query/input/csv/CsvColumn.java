@@ -22,6 +22,8 @@ final class CsvColumn {
   private static final Pattern NON_WORD_PATTERN =
       Pattern.compile("(?i)[-+−(]?[0-9][-+0-9.,/: TZE)]*|true|false");
 
+  private static final Pattern AMOUNT_PATTERN = Pattern.compile("-?[0-9]+[.,][0-9]+");
+
   private final String name;
   private final CsvOptions options;
   private final @Nullable String explicitType;
@@ -30,7 +32,11 @@ final class CsvColumn {
   private int scale;
   private int minimumQuotedScale = Integer.MAX_VALUE;
   private boolean isRespelled;
-  private boolean hasWord;
+
+  /** In a column of text, how many more cells are amounts than are not. */
+  private long amountSurplus;
+
+  private @Nullable String word;
   private @Nullable String placeholder;
   private @Nullable String ambiguity;
 
@@ -57,7 +63,8 @@ final class CsvColumn {
     }
     valueTypes.add(value == null ? "VARCHAR" : value.type());
     if (value == null) {
-      hasWord = hasWord || !NON_WORD_PATTERN.matcher(text).matches();
+      word = word != null || NON_WORD_PATTERN.matcher(text).matches() ? word : text;
+      amountSurplus += !isQuoted && AMOUNT_PATTERN.matcher(text).matches() ? 1 : -1;
       return text;
     }
     int pointIndex = (value.text() + ".").indexOf('.');
@@ -73,7 +80,7 @@ final class CsvColumn {
   /** Returns whether the name is a word, above nothing but numbers, dates or booleans. */
   boolean hasDistinctHeader() {
     return !valueTypes.isEmpty()
-        && !hasWord
+        && word == null
         && !NON_WORD_PATTERN.matcher(name).matches()
         && !CsvFormatDetector.isValue(name)
         && !CsvFormatDetector.PLACEHOLDER_PATTERN.matcher(name).matches();
@@ -96,6 +103,8 @@ final class CsvColumn {
       ambiguity =
           "every cell is quoted, so its numbers may be amounts, or codes that %s would alter. For amounts, pass %s"
               .formatted(type, options.formatArgument("type." + name + "=" + type));
+    } else if (word != null && amountSurplus > 0) {
+      ambiguity = "most values are amounts, but '" + word + "' is not. Correct it";
     } else if (placeholder != null && !altersQuotedNumber && !type.equals("VARCHAR")) {
       ambiguity =
           "'%s' may be text or a missing value. If it is missing, pass %s"
