@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.local;
 
+import dev.stagewrite.core.catalog.Catalogs;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,7 +10,12 @@ import java.util.Map;
 /** Runs Stagewrite commands as child processes of this JVM. */
 public final class JavaProcesses {
   private static final List<String> INHERITED_OPTION_PREFIXES =
-      List.of("-XX:SharedArchiveFile=", "-Xlog:", "-Xss", JvmOptions.SNAPPY_DIRECTORY_PREFIX);
+      List.of(
+          "-XX:SharedArchiveFile=",
+          "-XX:AOTCache=",
+          "-Xlog:",
+          "-Xss",
+          JvmOptions.SNAPPY_DIRECTORY_PREFIX);
 
   private JavaProcesses() {}
 
@@ -47,6 +53,12 @@ public final class JavaProcesses {
     String exchangeMode = System.getenv("STAGEWRITE_EXCHANGE");
     if (exchangeMode != null) {
       builder.environment().put("STAGEWRITE_EXCHANGE", exchangeMode);
+    }
+    String catalogsFile = System.getenv().getOrDefault(Catalogs.FILE_VARIABLE, "");
+    if (!catalogsFile.isEmpty()) {
+      builder
+          .environment()
+          .put(Catalogs.FILE_VARIABLE, Path.of(catalogsFile).toAbsolutePath().toString());
     }
     builder.environment().putAll(variables);
     // In the environment, because the operating system truncates the command line that identifies a

@@ -9,19 +9,52 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Lists the classes of a training run, and writes them to class data archives. */
 final class ArchiveRecorder {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private final Path logFile;
 
-  /** A class data archive, which is valid for one class path. */
+  /**
+   * A class data archive, which is valid for one class path. From JDK 25 it is an AOT cache, which
+   * also holds linked classes and the training run's method profiles.
+   */
   record Archive(Path file, String classPath) {
-    private String getClassListFile() {
-      return file + ".classes";
+    private static final boolean IS_AOT_CACHE = Runtime.version().feature() >= 25;
+
+    private List<String> getRecordingOptions() {
+      return IS_AOT_CACHE
+          ? List.of(
+              "-cp", classPath, "-XX:AOTMode=record", "-XX:AOTConfiguration=" + getRecording())
+          : List.of(
+              "-cp",
+              classPath,
+              "-XX:DumpLoadedClassList=" + getRecording(),
+              "-XX:TieredStopAtLevel=1");
+    }
+
+    private List<String> getDumpingOptions() {
+      List<String> options = new ArrayList<>(getLoadingOptions());
+      options.addAll(List.of("-XX:+UseG1GC", "-Xmx1g"));
+      options.addAll(
+          IS_AOT_CACHE
+              ? List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + getRecording())
+              : List.of("-Xshare:dump", "-XX:SharedClassListFile=" + getRecording()));
+      return options;
+    }
+
+    List<String> getLoadingOptions() {
+      return List.of(
+          "-cp", classPath, (IS_AOT_CACHE ? "-XX:AOTCache=" : "-XX:SharedArchiveFile=") + file);
+    }
+
+    private Path getRecording() {
+      return Path.of(file + ".classes");
     }
   }
 
@@ -36,17 +69,12 @@ final class ArchiveRecorder {
       ClusterDescription cluster = ClusterDescription.create(root, new ClusterSize(1, 1, 1, 1));
       Path descriptionFile = Files.write(root.resolve("cluster.json"), Json.encodeValue(cluster));
       return runJvm(
-              List.of(
-                  "-cp",
-                  general.classPath(),
-                  "-XX:DumpLoadedClassList=" + general.getClassListFile(),
-                  "-XX:TieredStopAtLevel=1",
-                  "-Djava.io.tmpdir=" + root),
-              List.of(
-                  descriptionFile.toString(),
-                  "-cp",
-                  client.classPath(),
-                  "-XX:DumpLoadedClassList=" + client.getClassListFile()),
+              Stream.concat(
+                      general.getRecordingOptions().stream(), Stream.of("-Djava.io.tmpdir=" + root))
+                  .toList(),
+              Stream.concat(
+                      Stream.of(descriptionFile.toString()), client.getRecordingOptions().stream())
+                  .toList(),
               cluster.variables())
           && dumpArchive(general)
           && dumpArchive(client);
@@ -56,17 +84,9 @@ final class ArchiveRecorder {
   }
 
   private boolean dumpArchive(Archive archive) throws IOException, InterruptedException {
-    return runJvm(
-        List.of(
-            "-cp",
-            archive.classPath(),
-            "-Xshare:dump",
-            "-XX:+UseG1GC",
-            "-Xmx1g",
-            "-XX:SharedClassListFile=" + archive.getClassListFile(),
-            "-XX:SharedArchiveFile=" + archive.file()),
-        List.of(),
-        Map.of());
+    boolean isWritten = runJvm(archive.getDumpingOptions(), List.of(), Map.of());
+    Files.deleteIfExists(archive.getRecording());
+    return isWritten;
   }
 
   private boolean runJvm(

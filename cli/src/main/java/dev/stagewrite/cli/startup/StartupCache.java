@@ -89,8 +89,7 @@ public final class StartupCache {
 
   private static List<String> getArchiveOptions(Archive archive) {
     // A JVM that the archive does not match ignores it, and would say so on standard output.
-    return List.of(
-        "-cp", archive.classPath(), "-XX:SharedArchiveFile=" + archive.file(), "-Xlog:disable");
+    return Stream.concat(archive.getLoadingOptions().stream(), Stream.of("-Xlog:disable")).toList();
   }
 
   /** Writes {@code file} atomically, after syncing its content and every file beside it. */

@@ -17,11 +17,14 @@ import java.util.List;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Runs every kind of node and one small job in one JVM, on loopback, so that the class data archive
- * holds their classes.
+ * Runs every kind of node and two small jobs in one JVM, on loopback, so that the class data
+ * archive holds their classes.
  */
 final class TrainingRun {
   private static final String TABLE = "s3://warehouse/training";
+
+  private static final String EXCHANGE_QUERY =
+      "SELECT e.*, total FROM events e JOIN (SELECT currency, sum(weight_kg) AS total FROM events GROUP BY 1) USING (currency)";
 
   private TrainingRun() {}
 
@@ -38,7 +41,7 @@ final class TrainingRun {
       threads.newThread(() -> Main.runCommand(nodeArguments.toArray(String[]::new))).start();
     }
     Location input = Location.of(descriptionFile.resolveSibling("input"));
-    Workload.generateInputs(Environment.fromVariables(System.getenv()), input, 1, 1000);
+    Workload.generateInputs(Environment.fromVariables(System.getenv()), input, 2, 100_000);
     String[] command = {
       "run",
       "--sql",
@@ -52,6 +55,18 @@ final class TrainingRun {
     List<String> clientOptions = List.of(arguments).subList(1, arguments.length);
     int exitCode =
         Main.runCommand(command)
+            | Main.runCommand(
+                "run",
+                "--sql",
+                EXCHANGE_QUERY,
+                "--input",
+                "events=" + input.resolve("events"),
+                "--batch-size",
+                "0",
+                "--broadcast-limit",
+                "0",
+                "--table",
+                TABLE)
             | Main.runCommand("history", "--table", TABLE)
             | JavaProcesses.prepareCommand(clientOptions, List.of(command), System.getenv())
                 .inheritIO()

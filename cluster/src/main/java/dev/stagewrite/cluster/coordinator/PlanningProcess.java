@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
@@ -11,6 +12,7 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
+import java.time.Duration;
 import java.util.List;
 
 /** The entry point of a coordinator's child process, which runs a {@link QueryBackend}. */
@@ -69,6 +71,7 @@ final class PlanningProcess {
     NativeLibraries.startLoading();
     Environment environment = Environment.fromVariables(System.getenv());
     QueryBackend backend = new QueryBackend(environment);
+    SystemTaskRunner.INSTANCE.scheduleOnce(Duration.ZERO, backend::warmUpPlanner);
     CallableProcess.serveCalls(Request.class, request -> request.callBackend(backend, environment));
   }
 }

@@ -53,6 +53,7 @@ final class EngineProcess {
             Parallelism.createThreadFactory("stagewrite-heartbeat")),
         HEARTBEAT_INTERVAL,
         () -> ParentConnection.sendMessage(AttemptExecutor.Event.of(executor.getUsage())));
+    executor.startEngines();
     ParentConnection.receiveMessages(CoordinatorMessage.class, executor::applyMessage);
   }
 }

@@ -37,12 +37,20 @@ final class LocalExecutor implements AttemptExecutor {
         releaserThread, RELEASE_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
   }
 
+  /** Starts the engines of the first job in the background. */
+  void startEngines() {
+    releaserThread.execute(resources.runners()::requestSpareEngines);
+  }
+
   @Override
   public synchronized void applyMessage(CoordinatorMessage message) {
     if (!attemptThreads.isShutdown()) {
       message.assignments().forEach(this::startTask);
       message.cancelledIds().forEach(this::cancelTask);
       message.endedPlans().forEach(resources.runners()::markEnded);
+      if (!message.endedPlans().isEmpty()) {
+        releaserThread.execute(() -> resources.runners().releaseIdleRunners(false));
+      }
     }
   }
 

@@ -100,6 +100,11 @@ final class RunnerCache {
     }
   }
 
+  void requestSpareEngines() {
+    spareEngines.requestSpares(engineSettings);
+    spareEngines.replenishSpares();
+  }
+
   EngineSettings getEngineSettings() {
     return engineSettings;
   }

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,6 +38,13 @@ final class SpareEngines implements AutoCloseable {
     }
     closeSpare(taken);
     return new Engine(settings);
+  }
+
+  /**
+   * Makes the next {@link #replenishSpares} start engines with {@code settings} up to the limit.
+   */
+  void requestSpares(EngineSettings settings) {
+    Collections.nCopies(limit, settings).forEach(takenSettings::offer);
   }
 
   /** Starts a spare for each engine that was taken since the previous call. */
