@@ -59,7 +59,7 @@ final class InputFixture implements AutoCloseable {
             environment,
             root.resolve("scratch"),
             name -> {
-              Location location = Location.of(root.resolve(name));
+              Location location = Location.of(root.resolve(environment.generateUuid() + name));
               environment
                   .store()
                   .putObject(location, resolver.getAttachments().get(name), WriteCondition.NONE);

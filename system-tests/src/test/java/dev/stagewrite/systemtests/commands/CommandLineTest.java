@@ -201,6 +201,7 @@ class CommandLineTest {
       assertThat(committed.errors()).contains("client.jsa");
       assertRefusal(runClient("--partition-by absent"), 2, "absent");
       assertRefusal(runClient("--check 'FROM t'"), 6, "FROM t");
+      assertRefusal(runClient("--property 'stagewrite.check.none=FROM t'"), 6, "FROM t");
       for (Node node : LocalCluster.open(directory.resolve("cluster")).getNodes("worker")) {
         long enginePid =
             ProcessHandle.of(node.pid()).orElseThrow().children().findFirst().orElseThrow().pid();
