@@ -32,3 +32,9 @@ bounds. That text is parsed into 13 operators with opaque expressions, and each 
   Lists above 1,000 literals become a subquery over one JSON text. `string_split` does not work for this: it is folded into a list constant.
 - With DuckDB 2.0.1, all 99 TPC-DS queries at scale 1 equalled one DuckDB, with every join partitioned and with defaults;
   query 39 differs in the last digits of a standard deviation. The largest graph had 71 and 40 stages.
+
+## The size of key ranges
+
+Sizing ranges by the bytes read gave TPC-H 18 and 21 at scale 10 one batch for each of 8 slots. They took 4.1 and 5.8 s, against
+2.5 and 2.8 s with 43 and 50 batches (single runs): hash tables of 20 million rows miss the caches. Query 3 went the other way,
+from 1.5 to 1.2 s, because each batch builds its broadcast again. Ranges now hold about 4 million rows, and a broadcast is charged for each of them.

@@ -43,12 +43,13 @@ final class EnumCandidates {
           || operator instanceof SetOperation) {
         operator.listInputs().forEach(input -> unsafeColumns.addAll(input.listColumns()));
       } else if (operator instanceof Scan scan) {
-        unsafeByView.put(
-            scan.sourceName(),
-            scan.listColumns().stream()
-                .filter(unsafeColumns::contains)
-                .map(scan.sourceColumns()::get)
-                .collect(Collectors.toSet()));
+        unsafeByView
+            .computeIfAbsent(scan.sourceName(), unused -> new HashSet<>())
+            .addAll(
+                scan.listColumns().stream()
+                    .filter(unsafeColumns::contains)
+                    .map(scan.sourceColumns()::get)
+                    .collect(Collectors.toSet()));
       } else if (operator instanceof Project project) {
         project
             .items()

@@ -85,6 +85,11 @@ final class ExchangePlanner {
 
   /** Returns the expected number of batches of the stage of {@code subplan}. */
   double countBatches(Subplan subplan) {
+    for (Source source : subplan.listDividedSources()) {
+      if (source instanceof Source.InputScan scan && scan.division() != null) {
+        return scan.division().batches().size();
+      }
+    }
     return fitsOneBatch(subplan)
         ? 1
         : Math.max(

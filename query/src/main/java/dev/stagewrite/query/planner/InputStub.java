@@ -1,8 +1,11 @@
 package dev.stagewrite.query.planner;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.estimate.Estimator;
 import dev.stagewrite.query.input.ValueRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -20,6 +24,7 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
 /**
@@ -27,8 +32,13 @@ import org.apache.parquet.format.Util;
  * and integer bounds, from which DuckDB orders joins. Its rows are never read.
  */
 final class InputStub {
-  private static final Set<String> INTEGER_TYPES =
-      Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT");
+  private static final Set<String> BOUNDED_TYPES =
+      Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "DATE");
+
+  /** Files of one row of NULLs, by their select list. Writing one takes DuckDB 3 ms. */
+  private static final Cache<String, byte[]> TEMPLATES =
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
   private static final int TRAILER_BYTES = 8;
 
   private InputStub() {}
@@ -42,21 +52,21 @@ final class InputStub {
     List<Column> columns = input.allFiles().columns();
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);
-      storedItems.add(
-          "TRY_CAST(%s AS %s) AS c%d"
-              .formatted(
-                  formatBounds(column, input.estimate().getColumn(column.name()).range()),
-                  column.type(),
-                  index));
+      storedItems.add("CAST(NULL AS %s) AS c%d".formatted(column.type(), index));
       viewItems.add(
           "CAST(c%d AS %s) AS %s"
               .formatted(index, column.type(), Sql.quoteIdentifier(column.name())));
     }
-    engine.execute(
-        "COPY (SELECT %s FROM range(3)) TO %s (COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0, USE_TMP_FILE false)"
-            .formatted(storedItems, Sql.quoteLiteral(path)));
     try {
-      rewriteFooter(path, Math.max(1, (long) input.estimate().rowCount()));
+      byte[] template = TEMPLATES.getIfPresent(storedItems.toString());
+      if (template == null) {
+        engine.execute(
+            "COPY (SELECT %s) TO %s (USE_TMP_FILE false)"
+                .formatted(storedItems, Sql.quoteLiteral(path)));
+        template = Files.readAllBytes(path);
+        TEMPLATES.put(storedItems.toString(), template);
+      }
+      Files.write(path, rewriteFooter(template.clone(), input));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -64,21 +74,27 @@ final class InputStub {
         .formatted(viewItems, Sql.quoteLiteral(path));
   }
 
-  /** Returns an expression of {@code range} whose values are NULL and the bounds, if known. */
-  private static String formatBounds(Column column, ValueRange range) {
-    if (range.lower() instanceof BigDecimal lower && range.upper() instanceof BigDecimal upper) {
-      String bounds = "[%d, %d][range]".formatted(lower.longValue(), upper.longValue());
-      if (INTEGER_TYPES.contains(column.type())) {
-        return bounds;
-      } else if (column.type().equals("DATE")) {
-        return "TRY(epoch_ms(" + bounds + "::BIGINT * 1000))";
-      }
+  private static Statistics createStatistics(Column column, ValueRange range) {
+    if (BOUNDED_TYPES.contains(column.type())
+        && range.lower() instanceof BigDecimal lower
+        && range.upper() instanceof BigDecimal upper) {
+      return new Statistics()
+          .setMin_value(encodeBound(column, lower))
+          .setMax_value(encodeBound(column, upper));
     }
-    return "NULL";
+    return new Statistics();
   }
 
-  private static void rewriteFooter(Path path, long rowCount) throws IOException {
-    byte[] content = Files.readAllBytes(path);
+  private static byte[] encodeBound(Column column, BigDecimal bound) {
+    long value =
+        bound.longValue() / (column.type().equals("DATE") ? (long) Estimator.SECONDS_PER_DAY : 1);
+    return Arrays.copyOf(
+        ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(value).array(),
+        column.type().equals("BIGINT") ? Long.BYTES : Integer.BYTES);
+  }
+
+  private static byte[] rewriteFooter(byte[] content, PlanningInput input) throws IOException {
+    long rowCount = Math.max(1, (long) input.estimate().rowCount());
     int footerEnd = content.length - TRAILER_BYTES;
     ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
     int footerStart = footerEnd - buffer.getInt(footerEnd);
@@ -87,17 +103,20 @@ final class InputStub {
             new ByteArrayInputStream(content, footerStart, footerEnd - footerStart));
     RowGroup rowGroup = metadata.setNum_rows(rowCount).getRow_groups().get(0).setNum_rows(rowCount);
     for (ColumnChunk chunk : rowGroup.getColumns()) {
-      ColumnMetaData column = chunk.getMeta_data().setNum_values(rowCount);
-      if (column.isSetStatistics()) {
-        column.getStatistics().unsetNull_count();
-        column.getStatistics().unsetDistinct_count();
-      }
+      ColumnMetaData leaf = chunk.getMeta_data().setNum_values(rowCount);
+      Column column =
+          input
+              .allFiles()
+              .columns()
+              .get(Integer.parseInt(leaf.getPath_in_schema().get(0).substring(1)));
+      leaf.setStatistics(
+          createStatistics(column, input.estimate().getColumn(column.name()).range()));
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     output.write(content, 0, footerStart);
     Util.writeFileMetaData(metadata, output);
     buffer.putInt(footerEnd, output.size() - footerStart);
     output.write(content, footerEnd, TRAILER_BYTES);
-    Files.write(path, output.toByteArray());
+    return output.toByteArray();
   }
 }

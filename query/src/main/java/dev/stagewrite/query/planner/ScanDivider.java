@@ -44,6 +44,9 @@ final class ScanDivider {
   /** Every consumer of an exchange sends a request for each of its producer's batches. */
   private static final int MAXIMUM_PRODUCER_COUNT = 9_600;
 
+  /** Joins and aggregates of more rows miss the processor's caches (journal/stage-planner.md). */
+  private static final double KEY_BATCH_ROW_COUNT = 4_000_000;
+
   private final Environment environment;
   private final SizingSettings sizing;
   private final Map<Map<String, String>, Optional<KeyDivision>> divisions = new HashMap<>();
@@ -119,20 +122,17 @@ final class ScanDivider {
     return divisions.computeIfAbsent(keyColumns, unused -> findDivision(scans, keyColumns));
   }
 
-  /** Every boundary between key ranges cuts row groups, so the size of the columns read decides. */
+  /** Key batches hold their rows in hash tables, so rows decide as well as bytes. */
   private int countKeyBatches(List<Source.InputScan> scans, long totalBytes) {
     if (sizing.batchSizeBytes() != null) {
       IntStream counts = scans.stream().mapToInt(this::countBatches);
       return sizing.batchSizeBytes() == 0 ? counts.max().orElseThrow() : counts.sum();
     }
     double readBytes = scans.stream().mapToDouble(Source::estimateBytes).sum();
-    long roundCount =
-        Math.max(
-            1,
-            Math.round(
-                Math.max(readBytes, (double) totalBytes / MAXIMUM_SKEW)
-                    / sizing.slotCount()
-                    / BatchSizer.LARGE_BATCH_BYTES));
+    double rowCount = scans.stream().mapToDouble(scan -> scan.estimate().rowCount()).sum();
+    double batchCount =
+        Math.max(readBytes / BatchSizer.LARGE_BATCH_BYTES, rowCount / KEY_BATCH_ROW_COUNT);
+    long roundCount = Math.max(1, Math.round(batchCount / sizing.slotCount()));
     return (int)
         Math.min(roundCount * sizing.slotCount(), totalBytes / BatchSizer.SMALL_BATCH_BYTES + 1);
   }

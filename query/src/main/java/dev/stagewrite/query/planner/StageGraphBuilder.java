@@ -294,10 +294,11 @@ final class StageGraphBuilder {
                 node ->
                     PlanJson.getType(node).endsWith("_IN")
                         && node.path("children").size() > LONG_IN_LIST_LENGTH);
+    // A common subplan would be held in memory.
     // The rewriter turns avg() into a division, whose last digit can differ from that of two
     // phases.
     return Stream.concat(
-            Stream.of("join_order", "aggregate_function_rewriter"),
+            Stream.of("join_order", "common_subplan", "aggregate_function_rewriter"),
             hasLongList ? Stream.empty() : Stream.of("in_clause"))
         .toList();
   }

@@ -121,6 +121,7 @@ final class SelectTranslator {
   private void translateWindows() {
     ProjectionBuilder projection = new ProjectionBuilder(factory);
     Map<Set<String>, Map<String, Expression>> callsByKeys = new LinkedHashMap<>();
+    Map<JsonNode, String> columnsByCall = new HashMap<>();
     SyntaxTrees.extractNodes(
         outputs,
         node -> SyntaxTrees.getClassName(node).equals("WINDOW"),
@@ -131,10 +132,15 @@ final class SelectTranslator {
             keys.add(key);
             SyntaxTrees.replaceNode(partition, SyntaxTrees.createReference(key));
           }
-          String column = factory.createColumn();
+          // QUALIFY with the alias of a select item repeats that item's call.
+          Expression expression = factory.createExpression(call);
+          String column =
+              expression.isVolatile()
+                  ? factory.createColumn()
+                  : columnsByCall.computeIfAbsent(call, unused -> factory.createColumn());
           callsByKeys
               .computeIfAbsent(keys, unused -> new LinkedHashMap<>())
-              .put(column, factory.createExpression(call));
+              .put(column, expression);
           return column;
         });
     operator = projection.addColumns(operator);

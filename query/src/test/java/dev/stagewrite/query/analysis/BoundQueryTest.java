@@ -75,7 +75,7 @@ class BoundQueryTest {
     Invalid SQL      | SELECT missing_column FROM e
     Invalid SQL      | SELECT filename FROM e
     Invalid SQL      | SELECT file_row_number FROM e
-    parameters       | SELECT v FROM e WHERE k = ?
+    parameter        | SELECT v FROM e WHERE k = ?
     read_text        | FROM read_text('notes.txt')
     glob             | SELECT v FROM e WHERE s IN (FROM glob('*'))
     query            | FROM query('SELECT 1')

@@ -191,6 +191,24 @@ class GraphShapeTest {
     assertThat(getScan(sql).filters()).hasSize(expectedFilterCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"v", "id", "v, s"})
+  void deduplicationRanksOnlyTheKeysOfWideRows(String key) {
+    for (String rank :
+        List.of(
+            "row_number() OVER (PARTITION BY %s ORDER BY t DESC)",
+            "rank() OVER (PARTITION BY %s ORDER BY k // 2)")) {
+      String sql =
+          "SELECT *, %s AS n FROM (FROM e UNION ALL SELECT * REPLACE (t + INTERVAL 1 SECOND AS t, 3 AS k) FROM e WHERE k < 2) QUALIFY n = 1"
+              .formatted(rank.formatted(key));
+      assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).stages())
+          .last()
+          .extracting(StagePlan::description)
+          .asString()
+          .contains("anti join");
+    }
+  }
+
   @Test
   void refusesVirtualColumns() {
     assertThatThrownBy(() -> getScan("SELECT v FROM e WHERE rowid < 5"))
