@@ -1,11 +1,14 @@
 package dev.stagewrite.systemtests.promises;
 
+import dev.stagewrite.core.job.CommitResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks a recorded history. As a program it takes the history file, and exits with code 1 after a
@@ -32,13 +35,25 @@ public final class HistoryChecker {
 
   /** Counts the events by kind and outcome, which shows what a run exercised. */
   static Map<String, Long> countEvents(List<Event> events) {
+    Set<String> committedJobIds =
+        events.stream()
+            .flatMap(
+                event -> Stream.ofNullable(event instanceof Event.Call call ? call.result() : null))
+            .map(CommitResult::jobId)
+            .collect(Collectors.toSet());
     return events.stream()
         .collect(
             Collectors.groupingBy(
-                HistoryChecker::describeKind, TreeMap::new, Collectors.counting()));
+                event -> describeKind(event, committedJobIds),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
-  private static String describeKind(Event event) {
+  private static String describeKind(Event event, Set<String> committedJobIds) {
+    if (event instanceof Event.Submission submission) {
+      return submission.job().mode()
+          + (committedJobIds.contains(submission.job().jobId()) ? " committed" : " not committed");
+    }
     if (event instanceof Event.Call call) {
       return call.operation()
           + " "

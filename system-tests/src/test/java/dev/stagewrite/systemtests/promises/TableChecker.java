@@ -249,7 +249,11 @@ final class TableChecker {
             .map(Event.Call::version)
             .filter(Objects::nonNull)
             .reduce(planning.version(), Math::max);
-    if (version != null && expectedRows.containsKey(version)) {
+    // A rewrite may have been restarted on a later base. It must equal a run on its predecessor,
+    // which checkRows verifies.
+    if (version != null
+        && expectedRows.containsKey(version)
+        && !jobs.get(planning.jobId()).mode().isRewrite()) {
       selectReplacedGroups(jobs.get(planning.jobId()), expectedRows.get(getPredecessor(version)))
           .stream()
           .filter(group -> versionByJob.get(group.jobId()) > baseVersion)
