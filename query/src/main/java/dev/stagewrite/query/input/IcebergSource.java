@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -45,6 +46,7 @@ import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. It reads manifests only: no footer and no listing. */
@@ -319,6 +321,32 @@ public final class IcebergSource implements InputSource {
                 && environment.catalogs().getClient(location).hasCredentials(location)
             ? location
             : null);
+  }
+
+  @Override
+  public Map<Location, ValueRange> readIntegerRanges(String columnName) {
+    Types.NestedField field = schema.asStruct().field(columnName);
+    Map<Location, ValueRange> ranges = new ConcurrentHashMap<>();
+    environment
+        .parallelism()
+        .forEach(
+            manifests,
+            manifest -> {
+              try (ManifestReader<DataFile> reader =
+                  ManifestFiles.read(manifest, fileIo, metadata.specsById())
+                      .select(
+                          List.of(
+                              "file_path", "null_value_counts", "lower_bounds", "upper_bounds"))) {
+                reader.forEach(
+                    file ->
+                        ranges.put(
+                            parseLocation(file.location()),
+                            IcebergFilters.getIntegerRange(file, field)));
+              } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+                throw createManifestException(manifest, e);
+              }
+            });
+    return ranges;
   }
 
   private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {

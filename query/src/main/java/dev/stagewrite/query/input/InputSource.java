@@ -3,6 +3,7 @@ package dev.stagewrite.query.input;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -39,5 +40,13 @@ public interface InputSource {
   /** Returns the hash bucket of {@code column} in a file that {@link #pinInput} returned. */
   default Optional<FileBucket> findBucket(InputFile file, String column) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the range of an integer column in each file, as far as it is known without reading a
+   * further footer.
+   */
+  default Map<Location, ValueRange> readIntegerRanges(String columnName) {
+    return Map.of();
   }
 }

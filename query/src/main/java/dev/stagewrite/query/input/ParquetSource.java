@@ -304,6 +304,18 @@ public final class ParquetSource implements InputSource {
         null);
   }
 
+  @Override
+  public Map<Location, ValueRange> readIntegerRanges(String columnName) {
+    Map<Location, ValueRange> ranges = new HashMap<>();
+    for (DescribedFile file : files) {
+      Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(columnName));
+      if (index != null) {
+        ranges.put(file.file().location(), file.bounds().getRange(index));
+      }
+    }
+    return ranges;
+  }
+
   private ValueRange getRange(DescribedFile file, Column column) {
     Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column.name()));
     if (index != null) {

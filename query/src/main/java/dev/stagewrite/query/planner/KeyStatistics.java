@@ -1,5 +1,6 @@
 package dev.stagewrite.query.planner;
 
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.input.FieldMapping;
 import dev.stagewrite.query.input.InputFile;
@@ -12,6 +13,7 @@ import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
@@ -19,6 +21,9 @@ import org.apache.parquet.format.RowGroup;
 
 /** Reads the bounds of an integer column in each row group of an input. */
 final class KeyStatistics {
+  /** The row group index of an entry that stands for a whole file. */
+  private static final int WHOLE_FILE = -1;
+
   private KeyStatistics() {}
 
   /**
@@ -50,6 +55,33 @@ final class KeyStatistics {
     return files.stream().allMatch(Optional::isPresent)
         ? Optional.of(files.stream().flatMap(file -> file.orElseThrow().stream()).toList())
         : Optional.empty();
+  }
+
+  /** Returns one entry for each file without reading a footer; empty if a file has no bounds. */
+  static Optional<List<RowGroupKeys>> readFileBounds(Source.InputScan scan, String column) {
+    Map<Location, ValueRange> ranges = scan.source().readIntegerRanges(column);
+    List<RowGroupKeys> entries = new ArrayList<>();
+    for (InputFile file : scan.input().files()) {
+      ValueRange range =
+          file.partitionValues().containsKey(column) ? null : ranges.get(file.location());
+      if (range == null
+          || !(range.lower() instanceof BigDecimal lower)
+          || !(range.upper() instanceof BigDecimal upper)
+          || lower.compareTo(upper) > 0) {
+        return Optional.empty();
+      }
+      entries.add(
+          new RowGroupKeys(
+              scan.viewName(),
+              entries.size(),
+              WHOLE_FILE,
+              0,
+              file.sizeBytes(),
+              lower.longValueExact(),
+              upper.longValueExact(),
+              range.mayHaveNull()));
+    }
+    return Optional.of(entries);
   }
 
   private static Optional<List<RowGroupKeys>> readFile(
@@ -142,7 +174,10 @@ final class KeyStatistics {
     int start = 0;
     for (int end = 1; end <= rowGroups.size(); end++) {
       RowGroupKeys first = rowGroups.get(start);
-      if (end == rowGroups.size()
+      if (first.rowGroupIndex() == WHOLE_FILE) {
+        parts.add(input.files().get(first.fileIndex()));
+        start = end;
+      } else if (end == rowGroups.size()
           || rowGroups.get(end).fileIndex() != first.fileIndex()
           || rowGroups.get(end).rowGroupIndex() != first.rowGroupIndex() + end - start) {
         List<RowGroupKeys> run = rowGroups.subList(start, end);

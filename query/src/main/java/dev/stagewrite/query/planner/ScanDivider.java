@@ -38,6 +38,12 @@ final class ScanDivider {
   /** The number of files whose footers decide whether all footers are worth reading. */
   private static final int SAMPLE_FILE_COUNT = 64;
 
+  /** Above this file count, key ranges follow the bounds of whole files, which need no footers. */
+  private static final int MAXIMUM_FOOTER_COUNT = 2048;
+
+  /** Two adjacent ranges both read the file at their boundary, so a range needs several files. */
+  private static final int MINIMUM_RANGE_FILE_COUNT = 6;
+
   /** The largest batch that avoids an exchange, as a multiple of the usual size. */
   private static final int MAXIMUM_SKEW = 4;
 
@@ -245,7 +251,15 @@ final class ScanDivider {
   }
 
   private Optional<List<BatchDescription>> divideByRange(
-      List<KeyedScan> scans, int batchCount, long maximumBytes) {
+      List<KeyedScan> scans, int preferredCount, long preferredMaximumBytes) {
+    int fileCount =
+        scans.stream()
+            .mapToInt(keyed -> keyed.scan().input().files().size())
+            .filter(count -> count > MAXIMUM_FOOTER_COUNT)
+            .max()
+            .orElse(Integer.MAX_VALUE);
+    int batchCount = Math.min(preferredCount, fileCount / MINIMUM_RANGE_FILE_COUNT);
+    long maximumBytes = (long) ((double) preferredMaximumBytes * preferredCount / batchCount);
     for (KeyedScan keyed : scans) {
       if (!RANGE_KEY_TYPES.contains(keyed.getType())
           || (keyed.scan().input().files().size() > SAMPLE_FILE_COUNT
@@ -264,7 +278,9 @@ final class ScanDivider {
     List<KeyStatistics.RowGroupKeys> rowGroups = new ArrayList<>();
     for (KeyedScan keyed : scans) {
       Optional<List<KeyStatistics.RowGroupKeys>> found =
-          readRowGroups(keyed, keyed.scan().input().files().size());
+          keyed.scan().input().files().size() > MAXIMUM_FOOTER_COUNT
+              ? KeyStatistics.readFileBounds(keyed.scan(), keyed.column())
+              : readRowGroups(keyed, keyed.scan().input().files().size());
       if (found.isEmpty()) {
         return Optional.empty();
       }

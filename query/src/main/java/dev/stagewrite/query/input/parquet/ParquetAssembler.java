@@ -75,7 +75,8 @@ public final class ParquetAssembler {
                 rowGroups));
   }
 
-  private static byte[] encodeFooter(FileMetaData metadata) throws IOException {
+  /** Returns the end of a file: the footer, its length and the magic bytes. */
+  public static byte[] encodeFooter(FileMetaData metadata) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Util.writeFileMetaData(metadata, output);
     output.write(encodeInteger(output.size()));
