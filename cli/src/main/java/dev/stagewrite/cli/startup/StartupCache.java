@@ -31,7 +31,7 @@ import org.xerial.snappy.OSInfo;
 public final class StartupCache {
   /** The jars that {@code run} needs on a cluster. Any service lookup opens every listed jar. */
   private static final Pattern CLIENT_JAR =
-      Pattern.compile("(stagewrite|picocli|jackson|slf4j|iceberg-api|iceberg-core)-.*");
+      Pattern.compile("(stagewrite|picocli|jackson|slf4j|iceberg-(api|core|bundled-guava))-.*");
 
   private static final String NATIVE_LIBRARY_PREFIX = "libduckdb_java.so_";
 
