@@ -17,6 +17,11 @@ public interface StagewriteTableFunction<B, S> extends DuckDBTableFunction<B, S,
   /** Fills the vectors of {@code chunk}, and returns the row count, which is 0 at the end. */
   int fillChunk(S state, ByteBuffer chunk);
 
+  /** Returns whether chunks may have only the columns that the initialization names. */
+  default boolean supportsProjection() {
+    return false;
+  }
+
   /** Returns the state of one of an execution's threads, which {@code threadKey} identifies. */
   default S selectThreadState(S state, Object threadKey) {
     return state;
@@ -57,6 +62,8 @@ public interface StagewriteTableFunction<B, S> extends DuckDBTableFunction<B, S,
       DuckDBBindings.duckdb_table_function_set_extra_info(function, wrapper);
       DuckDBBindings.duckdb_table_function_set_bind(function);
       DuckDBBindings.duckdb_table_function_set_init(function);
+      DuckDBBindings.duckdb_table_function_supports_projection_pushdown(
+          function, supportsProjection());
       DuckDBBindings.duckdb_table_function_set_local_init(function);
       DuckDBBindings.duckdb_table_function_set_function(function);
       if (DuckDBBindings.duckdb_register_table_function(connection.connRef, function) != 0) {

@@ -128,7 +128,7 @@ public final class ExchangeBenchmark implements Callable<Integer> {
                       1,
                       () ->
                           engine.query(
-                              "SELECT count(*) " + function.formatSelect(),
+                              "SELECT count(COLUMNS(*)) " + function.formatSelect(),
                               row -> row.getLong(1))));
       double rowCount = (double) file.rowCount();
       System.out.printf(
@@ -138,7 +138,7 @@ public final class ExchangeBenchmark implements Callable<Integer> {
           queryNanos / rowCount,
           writeNanos / rowCount,
           readNanos / rowCount,
-          blocks.sizeBytes() / rowCount,
+          blocks.sumSizeBytes() / rowCount,
           ((ExchangeOutput) file.description()).decodedBytes() / rowCount);
     }
   }

@@ -117,7 +117,11 @@ record AdaptiveJoin(
         && build.sumSizeBytes() <= StagePlan.WHOLE_SOURCE_LIMIT_BYTES
         && build.decodedBytes() <= plan.sizing().broadcastLimitBytes()
         && build.decodedBytes()
-            <= Math.max(NEGLIGIBLE_BROADCAST_BYTES, EXCHANGE_COST_FACTOR * probeBytes / batchCount);
+            <= Math.max(
+                NEGLIGIBLE_BROADCAST_BYTES,
+                EXCHANGE_COST_FACTOR
+                    * probeBytes
+                    / Math.max(batchCount, plan.sizing().slotCount()));
   }
 
   /**

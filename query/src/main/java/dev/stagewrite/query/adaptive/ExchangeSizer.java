@@ -36,6 +36,9 @@ public record ExchangeSizer(SizingSettings settings) {
   /** Several partitions for each batch let adjacent ones be combined into even batches. */
   private static final int PARTITIONS_PER_BATCH = 4;
 
+  /** The size of a partition that a consumer can process in the CPU cache. */
+  private static final long PASS_BYTES = 1_000_000;
+
   /** The partition count above which further ones cost more in small blocks than they balance. */
   private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
 
@@ -84,11 +87,14 @@ public record ExchangeSizer(SizingSettings settings) {
    * Returns the partition count of an exchange that may reach {@code sizeBytes}. It is the slot
    * count times a power of two, so that the partitions of a join's sides have common bounds.
    */
-  int choosePartitionCount(long sizeBytes, int producerCount) {
+  int choosePartitionCount(long sizeBytes, long expectedBytes, int producerCount) {
     int batchCount = chooseBatchCount(sizeBytes, 0, producerCount);
-    int minimumCount =
+    long minimumCount =
         Math.max(
-            batchCount, Math.min(PARTITIONS_PER_BATCH * batchCount, MAXIMUM_SPARE_PARTITION_COUNT));
+            batchCount,
+            Math.min(
+                Math.max((long) PARTITIONS_PER_BATCH * batchCount, expectedBytes / PASS_BYTES),
+                MAXIMUM_SPARE_PARTITION_COUNT));
     int count = Math.max(1, settings.slotCount());
     while (count < minimumCount) {
       count *= 2;
@@ -100,11 +106,16 @@ public record ExchangeSizer(SizingSettings settings) {
   }
 
   /**
-   * Returns {@code stage} with the partition count for an output of at most {@code outputBytes}.
+   * Returns {@code stage} with the partition count for its estimated sizes. Too few partitions
+   * would limit the parallelism of its consumers, so the output is taken to be as large as the
+   * input.
    */
-  StagePlan assignPartitionCount(StagePlan stage, long outputBytes, int batchCount) {
+  StagePlan assignPartitionCount(
+      StagePlan stage, long inputBytes, long outputBytes, int batchCount) {
     return stage.sink() instanceof ExchangeSink sink && !sink.keyColumns().isEmpty()
-        ? stage.withSink(sink.withPartitionCount(choosePartitionCount(outputBytes, batchCount)))
+        ? stage.withSink(
+            sink.withPartitionCount(
+                choosePartitionCount(Math.max(inputBytes, outputBytes), outputBytes, batchCount)))
         : stage;
   }
 

@@ -46,13 +46,11 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
       batches.addAll(
           ExchangeDivider.divideSources(
               sizer, stage, described.size(), source -> estimates.get(source.producerStage())));
-      // Too few partitions would limit the consumers' parallelism, and unused ones cost little.
       StagePlan sized =
           sizer.assignPartitionCount(
               stage,
-              Math.max(
-                  limitEstimate(stage.estimatedOutputBytes()),
-                  batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum()),
+              batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum(),
+              limitEstimate(stage.estimatedOutputBytes()),
               batches.size());
       stagePlans.add(sized);
       estimates.add(estimateSizes(sized, batches.size()));

@@ -140,7 +140,7 @@ public final class StageResolver {
                 ((double) stage.estimatedOutputBytes()
                     * inputBytes
                     / Math.max(1, stage.estimatedInputBytes())));
-    stage = sizer.assignPartitionCount(stage, Math.max(inputBytes, outputBytes), batchCount);
+    stage = sizer.assignPartitionCount(stage, inputBytes, outputBytes, batchCount);
     Integer keyFilterStage = null;
     AdaptiveJoin nextJoin = AdaptiveJoin.findByProbe(plan, stageIndex).orElse(null);
     if (nextJoin != null) {

@@ -110,8 +110,15 @@ public final class ExchangeFetcher {
       Map<Location, StagewriteException> losses,
       Runnable checkCancellation) {
     long[] offsets = new long[objects.size() + 1];
+    List<BlockFile.Extent> extents = new ArrayList<>();
     for (int position = 0; position < objects.size(); position++) {
-      offsets[position + 1] = offsets[position] + objects.get(position).sumSizeBytes();
+      long offset = offsets[position];
+      for (Segment segment : objects.get(position).segments()) {
+        extents.add(
+            new BlockFile.Extent(segment.index(), offset, segment.length(), segment.rowCount()));
+        offset += segment.length();
+      }
+      offsets[position + 1] = offset;
     }
     long sizeBytes = offsets[objects.size()];
     if (source.mode() == ReadMode.WHOLE && sizeBytes > StagePlan.WHOLE_SOURCE_LIMIT_BYTES) {
@@ -122,11 +129,7 @@ public final class ExchangeFetcher {
           sizeBytes,
           StagePlan.WHOLE_SOURCE_LIMIT_BYTES);
     }
-    long rowCount =
-        objects.stream()
-            .flatMap(object -> object.segments().stream())
-            .mapToLong(Segment::rowCount)
-            .sum();
+
     try {
       ScratchFile file =
           writeFile(
@@ -153,7 +156,7 @@ public final class ExchangeFetcher {
                               losses.put(objects.get(position).location(), e);
                             }
                           }));
-      return new FetchedExchange(new BlockFile(file.getPath(), sizeBytes, rowCount), file);
+      return new FetchedExchange(new BlockFile(file.getPath(), extents), file);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "Cannot store the rows of stage "

@@ -2,6 +2,8 @@ package dev.stagewrite.query.exchange;
 
 import dev.stagewrite.query.exchange.block.BlockFile;
 import dev.stagewrite.query.input.ScratchFile;
+import dev.stagewrite.query.plan.ExchangeRange;
+import dev.stagewrite.query.plan.ReadMode;
 import org.jspecify.annotations.Nullable;
 
 /** A local copy of exchanged rows. Several engines may read it at once, until it is closed. */
@@ -19,6 +21,14 @@ public final class FetchedExchange implements AutoCloseable {
 
   public BlockFile getBlocks() {
     return blocks;
+  }
+
+  /**
+   * Returns the blocks of those of {@code partitionCount} partitions that overlap {@code range}.
+   */
+  public BlockFile selectBlocks(ExchangeRange range, int partitionCount) {
+    IndexRange partitions = IndexRange.of(range, ReadMode.PARTITIONED, partitionCount);
+    return blocks.selectPartitions(partitions.first(), partitions.end());
   }
 
   @Override

@@ -53,7 +53,7 @@ final class BatchComputation implements AutoCloseable {
   private volatile BatchSink sink;
   private ScanReader scanReader = ScanReader.DUCKDB;
 
-  private record Strategy(int passCount, boolean needsMaximumMemory) {}
+  private record Strategy(int passFactor, boolean needsMaximumMemory) {}
 
   BatchComputation(
       BatchTask task,
@@ -87,6 +87,7 @@ final class BatchComputation implements AutoCloseable {
         task.isDivisible() && sources.stream().noneMatch(ParquetExchangeScan.class::isInstance);
     Iterator<Strategy> strategies =
         (isDivisible ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES).iterator();
+    int minimumPassCount = isDivisible ? PassSizer.choosePassCount(task, sources) : 1;
     while (true) {
       Strategy strategy = strategies.next();
       try (MemoryPool.Reservation memory =
@@ -98,7 +99,7 @@ final class BatchComputation implements AutoCloseable {
         runOnEngine(
             engines.acquireEngine(threadCount, memory.getShareCount()),
             sources,
-            strategy.passCount());
+            minimumPassCount * strategy.passFactor());
         return;
       } catch (StagewriteException e) {
         // DuckDB reports the class of an error only as a prefix of its message.

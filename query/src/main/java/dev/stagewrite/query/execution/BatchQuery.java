@@ -3,7 +3,6 @@ package dev.stagewrite.query.execution;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.output.ResultStream;
-import dev.stagewrite.query.plan.ExchangeRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Collects the views of one batch's sources, and prepares a query of them. */
 final class BatchQuery {
   private final BatchEngine engine;
-  private final int pass;
-  private final int passCount;
+  private final Pass pass;
   private final List<String> statements = new ArrayList<>();
   private final List<Object> signatures = new ArrayList<>();
   private @Nullable String enumType;
   private int exchangeCount;
 
   BatchQuery(BatchEngine engine, int pass, int passCount) {
-    this.pass = pass;
-    this.passCount = passCount;
+    this.pass = new Pass(pass, passCount);
     this.engine = engine;
   }
 
@@ -39,17 +36,8 @@ final class BatchQuery {
     }
   }
 
-  /** Returns the key hashes of {@code range} that this pass of the batch reads. */
-  ExchangeRange selectPass(ExchangeRange range) {
-    int width = range.endPart() - range.firstPart();
-    int firstPart = range.firstPart() * passCount + pass * width;
-    return new ExchangeRange(
-        range.firstProducer(),
-        range.endProducer(),
-        firstPart,
-        firstPart + width,
-        range.partCount() * passCount,
-        range.sizeBytes() / passCount);
+  Pass getPass() {
+    return pass;
   }
 
   void addView(String name, String sql) {

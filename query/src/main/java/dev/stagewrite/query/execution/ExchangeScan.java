@@ -2,6 +2,7 @@ package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.exchange.FetchedExchange;
+import dev.stagewrite.query.exchange.block.BlockFile;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.plan.ExchangeColumn;
@@ -27,10 +28,9 @@ record ExchangeScan(
   public void runWithView(BatchQuery query, Runnable statements) {
     BlockScanFunction function = query.reserveExchangeFunction();
     RowType rowType = query.getEngine().getRowType(sink);
-    ExchangeRange passRange = query.selectPass(range);
+    ExchangeRange passRange = query.getPass().selectRange(range);
     boolean hasOtherRows =
-        source.mode() == ReadMode.PARTITIONED
-            && !(passRange.equals(range) && range.isAlignedWith(sink.partitionCount()));
+        source.mode() == ReadMode.PARTITIONED && !passRange.isAlignedWith(sink.partitionCount());
     query.addView(
         source.viewName(),
         formatView(
@@ -43,7 +43,16 @@ record ExchangeScan(
                     : "")));
     query.addSignature(rowType);
     function.runWithFile(
-        rowType, rows.getBlocks(), query.getEngine().getSettings().threadCount(), statements);
+        rowType,
+        selectBlocks(query.getPass()),
+        query.getEngine().getSettings().threadCount(),
+        statements);
+  }
+
+  BlockFile selectBlocks(Pass pass) {
+    return source.mode() == ReadMode.PARTITIONED
+        ? rows.selectBlocks(pass.selectRange(range), sink.partitionCount())
+        : rows.getBlocks();
   }
 
   /** Returns a query of the columns of {@code source}, given one of those of {@code sink}. */
@@ -60,7 +69,7 @@ record ExchangeScan(
 
   @Override
   public long countRows() {
-    return rows.getBlocks().rowCount();
+    return rows.getBlocks().countRows();
   }
 
   @Override

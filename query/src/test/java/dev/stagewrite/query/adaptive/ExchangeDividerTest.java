@@ -72,7 +72,7 @@ class ExchangeDividerTest {
   void batchesGrowSoThatReadsStayLarge() {
     ExchangeSizer sizer = new ExchangeSizer(new SizingSettings(4800, null, 0));
 
-    assertThat(sizer.choosePartitionCount(20_000_000_000_000L, 9600)).isEqualTo(9600);
+    assertThat(sizer.choosePartitionCount(20_000_000_000_000L, 0, 9600)).isEqualTo(9600);
     assertThat(sizer.chooseBatchCount(40_000_000_000L, 0, 2500)).isEqualTo(250);
     assertThat(sizer.chooseBatchCount(100_000, 0, 8)).isEqualTo(1);
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs hand-written graphs with every kind of source. */
@@ -150,6 +151,25 @@ class StageGraphTest {
         new ExchangeSource("w", counts, ReadMode.WHOLE));
 
     fixture.finishAndCompare(fixture.openJob(FIVE_BATCHES, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 4", "100000, 1"})
+  void runsALargeBatchInPassesUnlessEachWouldRepeatALargeBroadcast(
+      int broadcastRowCount, int expectedPassCount) {
+    int rows = fixture.addStage("FROM range(400000)", List.of("range"));
+    int broadcast = fixture.addStage("FROM range(" + broadcastRowCount + ")", List.of());
+    fixture.addStage(
+        "SELECT count(*) AS n FROM x",
+        List.of(),
+        new ExchangeSource("x", rows, ReadMode.PARTITIONED),
+        new ExchangeSource("y", broadcast, ReadMode.WHOLE));
+
+    assertThat(
+            JobRunner.runJob(fixture.openJob(new SizingSettings(1, null, 0), true), directory, 1)
+                .rowCount())
+        .isEqualTo(expectedPassCount);
+    assertThat(fixture.queryTable("SELECT sum(n) FROM t")).containsExactly("400000");
   }
 
   @Test

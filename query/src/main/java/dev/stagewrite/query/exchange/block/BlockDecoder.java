@@ -3,7 +3,9 @@ package dev.stagewrite.query.exchange.block;
 import dev.stagewrite.query.engine.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Fills the chunks of one thread of a scan. */
 final class BlockDecoder implements AutoCloseable {
@@ -12,10 +14,18 @@ final class BlockDecoder implements AutoCloseable {
 
   private final BlockReader reader;
   private final List<ColumnBuffer> columns;
+
+  /** The vector of each column in a chunk, or -1 if the query does not read it. */
+  private final int[] vectorIndexes;
+
   private final CodecContext context = new CodecContext();
   private final BlockOutput block = new BlockOutput();
 
-  BlockDecoder(BlockReader reader, List<ColumnBuffer> columns) {
+  BlockDecoder(BlockReader reader, List<ColumnBuffer> columns, List<Integer> projection) {
+    this.vectorIndexes = IntStream.range(0, columns.size()).map(projection::indexOf).toArray();
+    if (Arrays.stream(vectorIndexes).filter(index -> index >= 0).count() != projection.size()) {
+      throw new IllegalStateException("Cannot return the columns " + projection);
+    }
     this.reader = reader;
     this.columns = columns;
   }
@@ -36,19 +46,26 @@ final class BlockDecoder implements AutoCloseable {
       BlockInput input = new BlockInput(block.getBytes(), 0);
       rowCount += blockRowCount;
       sizeBytes = 0;
-      for (ColumnBuffer column : columns) {
-        column.decodeRows(input, blockRowCount, context);
-        sizeBytes += column.getSizeBytes();
+      for (int index = 0; index < columns.size(); index++) {
+        int length = (int) input.readVarint();
+        if (vectorIndexes[index] < 0) {
+          input.skipBytes(length);
+        } else {
+          columns.get(index).decodeRows(input, blockRowCount, context);
+          sizeBytes += columns.get(index).getSizeBytes();
+        }
       }
     }
     context.releaseMemory();
     for (int index = 0; index < columns.size(); index++) {
       ColumnBuffer column = columns.get(index);
-      column.fillVector(
-          NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index),
-          rowCount,
-          null,
-          context);
+      if (vectorIndexes[index] >= 0) {
+        column.fillVector(
+            NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) vectorIndexes[index]),
+            rowCount,
+            null,
+            context);
+      }
       column.clear();
     }
     return rowCount;

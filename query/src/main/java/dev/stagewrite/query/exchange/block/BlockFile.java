@@ -1,14 +1,42 @@
 package dev.stagewrite.query.exchange.block;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verified blocks in the first {@code sizeBytes} of a local file.
+ * Verified blocks in a local file.
  *
  * @param path null if there are no blocks
  */
-public record BlockFile(@Nullable Path path, long sizeBytes, long rowCount) {
+public record BlockFile(@Nullable Path path, List<Extent> extents) {
   /** A file without rows. */
-  public static final BlockFile EMPTY = new BlockFile(null, 0, 0);
+  public static final BlockFile EMPTY = new BlockFile(null, List.of());
+
+  /** Consecutive blocks of one exchange partition. */
+  public record Extent(int partition, long offset, long length, long rowCount) {}
+
+  /** Describes a file of one partition. */
+  public BlockFile(Path path, long sizeBytes, long rowCount) {
+    this(path, List.of(new Extent(0, 0, sizeBytes, rowCount)));
+  }
+
+  /** Returns the number of rows in all extents. */
+  public long countRows() {
+    return extents.stream().mapToLong(Extent::rowCount).sum();
+  }
+
+  /** Returns the size of all extents. */
+  public long sumSizeBytes() {
+    return extents.stream().mapToLong(Extent::length).sum();
+  }
+
+  /** Returns the blocks of the partitions from {@code first} to before {@code end}. */
+  public BlockFile selectPartitions(int first, int end) {
+    return new BlockFile(
+        path,
+        extents.stream()
+            .filter(extent -> extent.partition() >= first && extent.partition() < end)
+            .toList());
+  }
 }

@@ -5,8 +5,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,9 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * One scan of a {@link BlockFile}. Several threads may fill chunks at once, each with other blocks.
  */
 final class BlockReader implements AutoCloseable {
-  private static final int READ_BYTES = 256 << 10;
+  private static final int READ_BYTES = 64 << 10;
 
   private final RowType rowType;
+  private final List<Integer> projection;
   private final DataInputStream stream;
   private final Map<Object, BlockDecoder> decoders = new ConcurrentHashMap<>();
   private long remainingBytes;
@@ -25,22 +26,24 @@ final class BlockReader implements AutoCloseable {
   /** The row count of the block whose header was read; 0 if there is none. */
   private int nextRowCount;
 
-  BlockReader(RowType rowType, BlockFile file) throws IOException {
+  BlockReader(RowType rowType, BlockFile file, List<Integer> projection) throws IOException {
     this.rowType = rowType;
-    this.remainingBytes = file.sizeBytes();
+    this.projection = projection;
+    this.remainingBytes = file.sumSizeBytes();
     Path path = file.path();
     this.stream =
         new DataInputStream(
             path == null
                 ? InputStream.nullInputStream()
                 : new BufferedInputStream(
-                    Files.newInputStream(path), (int) Math.min(READ_BYTES, remainingBytes)));
+                    new ExtentStream(path, file.extents()),
+                    (int) Math.min(READ_BYTES, remainingBytes + 1)));
   }
 
   /** Returns the decoder of the thread that {@code threadKey} identifies. */
   BlockDecoder getDecoder(Object threadKey) {
     return decoders.computeIfAbsent(
-        threadKey, unused -> new BlockDecoder(this, rowType.createBuffers()));
+        threadKey, unused -> new BlockDecoder(this, rowType.createBuffers(), projection));
   }
 
   /**

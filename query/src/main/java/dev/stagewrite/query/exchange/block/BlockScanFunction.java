@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.StagewriteTableFunction;
@@ -74,10 +75,15 @@ public final class BlockScanFunction {
 
   private final class Callbacks implements StagewriteTableFunction<RowType, BlockDecoder> {
     @Override
+    public boolean supportsProjection() {
+      return true;
+    }
+
+    @Override
     public RowType bind(DuckDBTableFunctionBindInfo info) {
       Binding current = requireNonNull(binding);
       current.rowType().declareColumns(info);
-      info.setCardinality(current.file().rowCount(), false);
+      info.setCardinality(current.file().countRows(), false);
       return current.rowType();
     }
 
@@ -90,7 +96,13 @@ public final class BlockScanFunction {
               throw new IllegalStateException("The query was prepared for other columns");
             }
             info.setMaxThreads(current.threadCount());
-            BlockReader reader = new BlockReader(current.rowType(), current.file());
+            BlockReader reader =
+                new BlockReader(
+                    current.rowType(),
+                    current.file(),
+                    LongStream.range(0, info.getColumnCount())
+                        .mapToObj(index -> (int) info.getColumnIndex(index))
+                        .toList());
             readers.add(reader);
             return reader.getDecoder(reader);
           });

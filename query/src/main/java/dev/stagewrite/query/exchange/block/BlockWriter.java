@@ -39,6 +39,7 @@ public final class BlockWriter implements AutoCloseable {
   private final Consumer<Run> consumer;
   private final CodecContext context = new CodecContext();
   private final BlockOutput output = new BlockOutput();
+  private final BlockOutput columnOutput = new BlockOutput();
   private final int[] selectedRows = new int[MAXIMUM_BLOCK_ROW_COUNT];
   private final long[] keyHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private int[] partitions = new int[0];
@@ -244,7 +245,10 @@ public final class BlockWriter implements AutoCloseable {
     output.reserveBytes(HEADER_BYTES);
     output.setSize(headerOffset + HEADER_BYTES);
     for (ColumnBuffer column : columns) {
-      column.encodeRows(sortedRows, start, count, output, context);
+      columnOutput.setSize(0);
+      column.encodeRows(sortedRows, start, count, columnOutput, context);
+      output.writeVarint(columnOutput.getSize());
+      output.writeBytes(columnOutput.getBytes(), 0, columnOutput.getSize());
     }
     BlockOutput.INTS.set(
         output.getBytes(), headerOffset, output.getSize() - headerOffset - HEADER_BYTES);
