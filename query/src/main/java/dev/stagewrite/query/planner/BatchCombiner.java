@@ -120,7 +120,7 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
     return new BatchDescription(splits);
   }
 
-  /** Adjacent key ranges share row groups, which the merged range must read once. */
+  /** Adjacent key ranges share files or row groups, which the merged range must read once. */
   private static List<InputFile> mergeParts(List<InputFile> files) {
     return files.stream()
         .collect(
@@ -129,6 +129,9 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
         .stream()
         .map(
             parts -> {
+              if (parts.get(0).byteRange() == null) {
+                return parts.get(0);
+              }
               InputFile.Range bytes = coverRanges(parts, InputFile::byteRange);
               InputFile.Range rowGroups = coverRanges(parts, InputFile::rowGroupRange);
               return parts
