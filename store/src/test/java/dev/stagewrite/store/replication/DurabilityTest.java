@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -12,12 +13,21 @@ import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the order of a node's fsyncs, which the JDK's flight recorder reports. */
 class DurabilityTest {
-  @TempDir Path root;
+  private Path root;
+
+  /**
+   * The recorder pools strings below 128 characters, and can lose a pooled one between recordings.
+   */
+  @BeforeEach
+  void createLongDirectory(@TempDir Path directory) throws IOException {
+    root = Files.createDirectory(directory.resolve("d".repeat(128)));
+  }
 
   private interface Action {
     void run() throws IOException;
