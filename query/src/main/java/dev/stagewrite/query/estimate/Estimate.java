@@ -33,8 +33,17 @@ public record Estimate(
   /**
    * Returns the fraction of a batch's rows that remains, at least, after grouping by {@code keys}.
    */
-  public double getLocalGroupFraction(Collection<String> keys) {
-    return keys.stream().mapToDouble(key -> getColumn(key).localDistinctFraction()).max().orElse(0);
+  public double getLocalGroupFraction(Collection<String> keys, double batchCount) {
+    // A join repeats the values of a smaller input.
+    return keys.stream()
+        .map(this::getColumn)
+        .mapToDouble(
+            column ->
+                Math.min(
+                    column.localDistinctFraction(),
+                    column.distinctCount() * batchCount / Math.max(1, rowCount)))
+        .max()
+        .orElse(0);
   }
 
   /** Returns the expected compressed size of {@code names}. */

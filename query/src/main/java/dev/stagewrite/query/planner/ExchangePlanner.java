@@ -282,7 +282,8 @@ final class ExchangePlanner {
 
   /** Returns whether each batch should reduce its rows by {@code keys} before an exchange. */
   boolean isReductionUseful(Subplan subplan, List<String> keys) {
-    return subplan.estimate().getLocalGroupFraction(keys) <= USEFUL_REDUCTION_FRACTION
+    return subplan.estimate().getLocalGroupFraction(keys, countBatches(subplan))
+            <= USEFUL_REDUCTION_FRACTION
         || countBatches(subplan) > ESTIMATED_ROUND_COUNT * settings.sizing().slotCount();
   }
 
