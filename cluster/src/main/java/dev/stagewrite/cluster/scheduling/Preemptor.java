@@ -24,6 +24,9 @@ final class Preemptor {
 
   /** Call it after dispatch. {@code elapsedNanos} is the time since the previous call. */
   void preemptForStarvedJobs(long nowNanos, long elapsedNanos) {
+    if (dispatcher.jobs.stream().anyMatch(Preemptor::isStarved)) {
+      dispatcher.jobs.forEach(job -> cancelExcessPrefetches(job, nowNanos));
+    }
     for (JobSchedule job : List.copyOf(dispatcher.jobs)) {
       if (!isStarved(job)) {
         job.share.starvedNanos = 0;
@@ -46,6 +49,18 @@ final class Preemptor {
           }
         }
       }
+    }
+  }
+
+  /** Batches that were prefetched before another job arrived would delay it for a further round. */
+  private void cancelExcessPrefetches(JobSchedule job, long nowNanos) {
+    if (job.share.isContended && job.share.pendingCount > 2 * job.share.pendingLimit) {
+      job.attemptsByIndex.values().stream()
+          .flatMap(List::stream)
+          .filter(delivery -> !delivery.hasStarted)
+          .limit(job.share.pendingCount - job.share.pendingLimit)
+          .toList()
+          .forEach(delivery -> dispatcher.cancelDelivery(delivery, nowNanos));
     }
   }
 

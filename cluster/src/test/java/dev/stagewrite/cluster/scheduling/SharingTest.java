@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.messages.Assignment;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,13 +16,34 @@ class SharingTest extends SchedulerFixture {
   }
 
   @Test
+  void queuesNoLargeBatchInFrontOfSmallOnes() {
+    FakeWorker worker = new FakeWorker(4);
+    addJob("large", 100, 0, InjectedFaults.NONE);
+    addJob("small", 1000, 0, InjectedFaults.NONE);
+
+    worker.stageOldest(3000);
+    advanceClock(20);
+    for (int step = 0; step < 100; step++) {
+      worker.held.sort(
+          Comparator.comparing(assignment -> assignment.plan().job().jobId().equals("large")));
+      worker.stageOldest(20);
+      advanceClock(20);
+    }
+
+    assertThat(listJobIds(worker))
+        .filteredOn("large"::equals)
+        .as("only those that hold a slot")
+        .hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
   void preemptsDownToTheFairShareAfterTenSeconds() {
     FakeWorker worker = new FakeWorker(4);
     addJob("endless", 100, 0, InjectedFaults.NONE);
     addJob("invoices", 100, 0, InjectedFaults.NONE);
 
     advanceClock(9000);
-    assertThat(listJobIds(worker)).filteredOn("endless"::equals).hasSize(8);
+    assertThat(listJobIds(worker)).filteredOn("endless"::equals).hasSize(4);
     advanceClock(2000);
     List<Assignment> survivors = List.copyOf(worker.held);
     advanceClock(60_000);
