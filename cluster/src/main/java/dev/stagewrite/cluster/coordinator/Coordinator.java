@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -87,10 +88,18 @@ public final class Coordinator
       Environment environment,
       CoordinatorSettings settings,
       CallableProcess.Limits planningLimits) {
+    this(environment, new RecordCache(environment.store()), settings, planningLimits);
+  }
+
+  private Coordinator(
+      Environment environment,
+      RecordCache cache,
+      CoordinatorSettings settings,
+      CallableProcess.Limits planningLimits) {
     this(
-        environment,
+        environment.withStore(cache),
         SystemTaskRunner.INSTANCE,
-        new ProcessBackend(environment, planningLimits),
+        new ProcessBackend(environment.withStore(cache), cache, planningLimits),
         settings);
   }
 

@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
@@ -25,7 +26,8 @@ public final class InProcessCluster implements JobService, AutoCloseable {
   private final Worker worker;
 
   /** Starts a coordinator and one worker. */
-  public InProcessCluster(Environment environment, WorkerSettings settings) {
+  public InProcessCluster(Environment uncached, WorkerSettings settings) {
+    Environment environment = uncached.withStore(new RecordCache(uncached.store()));
     backend = new QueryBackend(environment);
     manager =
         new JobManager(

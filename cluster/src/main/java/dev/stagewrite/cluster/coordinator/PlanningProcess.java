@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryJobOpener;
@@ -33,15 +35,24 @@ final class PlanningProcess {
     @Override
     public Opened callBackend(QueryBackend backend, Environment environment) {
       QueryJobOpener.Result result = backend.openJob(submission, slotCount);
+      Job job = result.opened().job();
       return new Opened(
           result.opened().state(),
-          result.opened().job() != null,
+          job != null,
           result.isNew(),
-          result.warnings());
+          result.warnings(),
+          job != null && environment.store() instanceof RecordCache cache
+              ? cache.listRecords(job)
+              : List.of());
     }
   }
 
-  record Opened(JobState state, boolean hasJob, boolean isNew, List<String> warnings) {}
+  record Opened(
+      JobState state,
+      boolean hasJob,
+      boolean isNew,
+      List<String> warnings,
+      List<RecordCache.CachedRecord> records) {}
 
   record Explain(QueryRequest query, int slotCount) implements Request {
     @Override
@@ -69,7 +80,8 @@ final class PlanningProcess {
   /** Ignores its arguments. */
   public static void main(String[] arguments) {
     NativeLibraries.startLoading();
-    Environment environment = Environment.fromVariables(System.getenv());
+    Environment uncached = Environment.fromVariables(System.getenv());
+    Environment environment = uncached.withStore(new RecordCache(uncached.store()));
     QueryBackend backend = new QueryBackend(environment);
     SystemTaskRunner.INSTANCE.scheduleOnce(Duration.ZERO, backend::warmUpPlanner);
     CallableProcess.serveCalls(Request.class, request -> request.callBackend(backend, environment));

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.CallableProcess.ProcessEndedException;
 import dev.stagewrite.core.ErrorCode;
@@ -32,12 +33,14 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
   private static final int ISOLATED_PROCESS_LIMIT = 2;
 
   private final Environment environment;
+  private final RecordCache cache;
   private final CallableProcess.Limits limits;
   private final Semaphore isolatedProcesses = new Semaphore(ISOLATED_PROCESS_LIMIT, true);
   private CallableProcess sharedProcess;
   private boolean isClosed;
 
-  ProcessBackend(Environment environment, CallableProcess.Limits limits) {
+  ProcessBackend(Environment environment, RecordCache cache, CallableProcess.Limits limits) {
+    this.cache = cache;
     this.environment = environment;
     this.limits = limits;
     sharedProcess = new CallableProcess(PlanningProcess.class, limits);
@@ -47,6 +50,7 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
   public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
     PlanningProcess.Opened opened =
         sendRequest(new PlanningProcess.Open(submission, slotCount), PlanningProcess.Opened.class);
+    cache.addRecords(opened.records());
     QueryRequest query = submission.query();
     Job job =
         opened.hasJob()

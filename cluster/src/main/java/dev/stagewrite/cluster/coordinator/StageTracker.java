@@ -6,7 +6,9 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.exchange.ExchangeCleaner;
+import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.JobListener;
@@ -151,6 +153,12 @@ final class StageTracker implements JobListener {
                 isNew ? null : entry.dispatchedCounts().getOrDefault(index, 0),
                 BatchInputCache.of(job, index)));
       }
+    }
+    if (!opened.isEmpty() && context.environment().store() instanceof RecordCache cache) {
+      context
+          .scheduler()
+          .setRecords(
+              schedule, new Assignment.JobRecords(job.getLoadedState(), cache.listRecords(job)));
     }
     context.scheduler().openStages(schedule, opened);
   }

@@ -3,6 +3,8 @@ package dev.stagewrite.cluster.messages;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.stagewrite.core.job.JobState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param delayMillis an injected wait before staging
  * @param isUrgent whether it takes a slot before earlier assignments, because its job has less than
  *     its share
+ * @param records present if the coordinator has any that it has not yet sent to this worker
  */
 public record Assignment(
     long id,
@@ -23,7 +26,11 @@ public record Assignment(
     boolean mayBeStaged,
     long delayMillis,
     @Nullable String input,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUrgent) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUrgent,
+    @Nullable JobRecords records) {
+  /** The state that names the plan, and records that the worker would otherwise read. */
+  public record JobRecords(JobState state, List<RecordCache.CachedRecord> records) {}
+
   /** How the attempt runs. */
   public enum Kind {
     /** A coordinator of release 0.1.0 also sends this as ISOLATED. */
@@ -38,14 +45,14 @@ public record Assignment(
   }
 
   /** Returns a copy for another delivery. */
-  public Assignment withDelivery(long newId, boolean isNewUrgent) {
+  public Assignment withDelivery(long newId, boolean isNewUrgent, @Nullable JobRecords newRecords) {
     return new Assignment(
-        newId, plan, batchIndex, kind, mayBeStaged, delayMillis, input, isNewUrgent);
+        newId, plan, batchIndex, kind, mayBeStaged, delayMillis, input, isNewUrgent, newRecords);
   }
 
   /** Returns a copy for a worker that starts the attempt again. */
   public Assignment toRepetition() {
-    return new Assignment(id, plan, batchIndex, kind, true, delayMillis, input, isUrgent);
+    return new Assignment(id, plan, batchIndex, kind, true, delayMillis, input, isUrgent, records);
   }
 
   /** Returns whether the attempt is an injected fault, which runs to its end. */

@@ -176,7 +176,11 @@ final class Dispatcher {
   /** Sends a copy of {@code template} with a new id. */
   Delivery deliverAssignment(
       JobSchedule job, Assignment template, WorkerSession worker, long nowNanos) {
-    Assignment assignment = template.withDelivery(nextAssignmentId++, job.share.isBelowShare());
+    Assignment assignment =
+        template.withDelivery(
+            nextAssignmentId++,
+            job.share.isBelowShare(),
+            job.records.pollRecords(worker, workers.size()));
     job.share.timings = job.getStage(assignment.batchIndex()).timings;
     Delivery delivery =
         new Delivery(assignment, worker, job.share.timings.getDepth(slotCount), nowNanos);

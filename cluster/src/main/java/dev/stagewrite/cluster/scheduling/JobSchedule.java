@@ -42,6 +42,7 @@ public final class JobSchedule {
   final FailureTracker failures = new FailureTracker();
   final RecoveryTracker recoveries = new RecoveryTracker();
   final JobStatistics statistics = new JobStatistics();
+  final RecordDistributor records = new RecordDistributor();
   final SlotShare share = new SlotShare();
   final AtomicInteger collectingCount = new AtomicInteger();
 
@@ -175,7 +176,8 @@ public final class JobSchedule {
         mayBeStaged,
         delayMillis,
         getStage(index).inputs.findInput(index),
-        false);
+        false,
+        null);
   }
 
   private void countReplay(int index, ReplayCause cause) {

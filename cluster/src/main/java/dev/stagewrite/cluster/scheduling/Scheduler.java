@@ -104,6 +104,11 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
   }
 
+  /** Sets the records that accompany a job's next assignments. */
+  public synchronized void setRecords(JobSchedule job, Assignment.JobRecords records) {
+    job.records.replaceRecords(records);
+  }
+
   /** Adopts the attempts of these stages that workers already hold, and dispatches the others. */
   public synchronized void openStages(JobSchedule job, List<OpenedStage> stages) {
     if (dispatcher.jobs.contains(job)) {

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.worker;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.table.Environment;
 import java.time.Duration;
@@ -55,6 +56,9 @@ final class LocalExecutor implements AttemptExecutor {
   }
 
   private void startTask(Assignment assignment) {
+    if (assignment.records() != null) {
+      resources.runners().addRecords(assignment.plan(), assignment.records());
+    }
     AttemptTask task =
         new AttemptTask(
             assignment,

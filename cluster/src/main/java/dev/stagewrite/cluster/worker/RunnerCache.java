@@ -1,7 +1,9 @@
 package dev.stagewrite.cluster.worker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class RunnerCache {
   private static final int IDLE_ENTRY_LIMIT = 8;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private final Environment environment;
+  private final RecordCache recordCache;
   private final EngineSettings engineSettings;
   private final SpareEngines spareEngines;
   private final MemoryPool memoryPool;
@@ -38,7 +42,8 @@ final class RunnerCache {
   RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes, int slotCount) {
     this.spareEngines = new SpareEngines(slotCount);
     this.memoryPool = new MemoryPool(slotCount);
-    this.environment = environment;
+    this.recordCache = new RecordCache(environment.store());
+    this.environment = environment.withStore(recordCache);
     this.engineSettings =
         EngineSettings.of(scratchDirectory, 1).withMemoryLimitBytes(slotMemoryBytes);
   }
@@ -46,6 +51,7 @@ final class RunnerCache {
   /** A job and its runner, which are loaded on first use. Closing it ends one use. */
   final class Entry implements AutoCloseable {
     private final PlanKey plan;
+    private volatile @Nullable JobState receivedState;
     private @Nullable Job job;
     private @Nullable BatchRunner runner;
     private int useCount;
@@ -59,7 +65,10 @@ final class RunnerCache {
     synchronized Job loadJob() {
       if (job == null) {
         Table table = Table.at(environment, plan.job().table());
-        JobState state = new JobStateMachine(table, plan.job().jobId()).readState().state();
+        JobState state =
+            Objects.requireNonNullElseGet(
+                receivedState,
+                () -> new JobStateMachine(table, plan.job().jobId()).readState().state());
         if (!state.formatExecutionId().equals(plan.planId())) {
           throw StagewriteException.of(
               ErrorCode.FAILURE,
@@ -114,6 +123,13 @@ final class RunnerCache {
     entry.useCount++;
     entry.hasEnded = false;
     return entry;
+  }
+
+  synchronized void addRecords(PlanKey plan, Assignment.JobRecords records) {
+    recordCache.addRecords(records.records());
+    Entry entry = entries.computeIfAbsent(plan, Entry::new);
+    entry.receivedState = records.state();
+    entry.lastUseNanos = System.nanoTime();
   }
 
   synchronized void markEnded(PlanKey plan) {

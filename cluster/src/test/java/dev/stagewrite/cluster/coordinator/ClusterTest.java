@@ -8,8 +8,11 @@ import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.cluster.messages.RecordCache;
+import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.core.ErrorCode;
@@ -19,6 +22,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -405,6 +409,39 @@ class ClusterTest {
     assertThat(progress.replayCount()).isPositive();
     waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
     cluster.assertAllRowsOnce("result", 6);
+  }
+
+  @Test
+  void readsNoPlanOrStageRecordOfNewJob() {
+    Set<String> readPaths = ConcurrentHashMap.newKeySet();
+    Environment environment =
+        cluster.createEnvironment(
+            (operation, location) -> {
+              if (operation == Operation.GET) {
+                readPaths.add(location.uri());
+              }
+            });
+    Environment cached = environment.withStore(new RecordCache(environment.store()));
+    try (QueryBackend backend = new QueryBackend(cached);
+        Worker worker = new Worker(environment, cluster.createWorkerSettings(2))) {
+      JobManager manager =
+          new JobManager(
+              cached, SystemTaskRunner.INSTANCE, backend, 1, new EventCounters(), () -> true);
+      worker.connectInProcess(manager.getScheduler(), 1);
+
+      JobProgress progress =
+          manager.runJob(
+              JobSubmission.of(
+                  cluster.createRequest(
+                      "result", "job", 4, "SELECT DISTINCT customer AS id FROM events")),
+              update -> {});
+      manager.stopManager();
+
+      assertThat(progress.stages()).hasSize(2);
+      assertThat(readPaths).noneMatch(path -> path.matches(".*/(plans|stages|exchange)/.*"));
+      manager.cleanEndedJobs();
+    }
+    cluster.assertAllRowsOnce("result", 2);
   }
 
   @Test

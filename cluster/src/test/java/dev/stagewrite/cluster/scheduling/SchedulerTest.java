@@ -368,7 +368,7 @@ class SchedulerTest extends SchedulerFixture {
         new FakeWorker(
             4,
             new Assignment(
-                1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0, null, false));
+                1, createPlanKey("job"), 1, Assignment.Kind.REGULAR, false, 0, null, false, null));
     addJob(3);
     assertThat(worker.getIndexes()).containsExactly(1, 0, 2);
     worker.stageOldest(10);

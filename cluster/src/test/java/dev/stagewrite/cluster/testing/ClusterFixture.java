@@ -285,7 +285,7 @@ public final class ClusterFixture implements AutoCloseable {
     return count.get();
   }
 
-  private Environment createEnvironment(RequestHook hook) {
+  public Environment createEnvironment(RequestHook hook) {
     return Environment.of(
         new InterceptingObjectStore() {
           @Override

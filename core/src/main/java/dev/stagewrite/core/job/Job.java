@@ -91,6 +91,11 @@ public final class Job {
     return id;
   }
 
+  /** Returns the state that this job was loaded from, which may since have changed. */
+  public JobState getLoadedState() {
+    return state;
+  }
+
   public String getPlanId() {
     return state.planId();
   }

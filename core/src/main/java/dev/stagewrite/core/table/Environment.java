@@ -55,6 +55,11 @@ public record Environment(
         Parallelism.ofThreads(REQUEST_CONCURRENCY));
   }
 
+  /** Returns a copy with another store. */
+  public Environment withStore(ObjectStore newStore) {
+    return new Environment(newStore, clock, sleeper, random, parallelism, catalogs, exchange);
+  }
+
   /** Returns a copy with other catalogs. */
   public Environment withCatalogs(Catalogs newCatalogs) {
     return new Environment(store, clock, sleeper, random, parallelism, newCatalogs, exchange);
