@@ -80,10 +80,7 @@ final class Dispatcher {
           jobs.stream().filter(job -> job.share.isBelowShare()).sorted(JOB_ORDER).toList()) {
         assignInRounds(
             workers.stream().sorted(WORKER_ORDER).toList(),
-            worker ->
-                job.share.isBelowShare()
-                    && worker.acceptsAssignment()
-                    && assignBatch(job, worker, nowNanos));
+            worker -> job.share.isBelowShare() && assignBatch(job, worker, nowNanos));
       }
       assignInRounds(
           order, worker -> worker.hasPrefetchCapacity() && assignNextBatch(worker, nowNanos));

@@ -106,13 +106,14 @@ public final class JobSchedule {
 
   /** Returns whether a batch that has been assigned before may go to {@code worker}. */
   boolean canRepeatOn(WorkerSession worker) {
-    return worker.acceptsAssignment() && isCompatible(worker) && !failures.isAvoided(worker);
+    return worker.acceptsBatchOf(this) && isCompatible(worker) && !failures.isAvoided(worker);
   }
 
   /** Removes and returns the next batch that {@code worker} may run. It has no id yet. */
   @Nullable Assignment pollAssignment(WorkerSession worker, long nowNanos) {
     if (isRestarting
         || isCommitterBehind()
+        || !worker.acceptsBatchOf(this)
         || !isCompatible(worker)
         || failures.isBackingOff(worker, nowNanos)) {
       return null;

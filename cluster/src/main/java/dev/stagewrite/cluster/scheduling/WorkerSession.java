@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 final class WorkerSession {
   private static final double SLOW_FACTOR = 2.5;
 
-  /** From this {@code faultCount}, a worker gets one delivery at a time until one succeeds. */
+  /**
+   * From this {@code faultCount}, a worker gets one batch of a job at a time until one succeeds.
+   */
   private static final int SUSPECT_FAULT_COUNT = 3;
 
   final String name;
@@ -66,8 +68,11 @@ final class WorkerSession {
     return !isUnresponsive && !isDraining;
   }
 
-  boolean acceptsAssignment() {
-    return isAvailable() && (faultCount < SUSPECT_FAULT_COUNT || computing.isEmpty());
+  boolean acceptsBatchOf(JobSchedule job) {
+    return isAvailable()
+        && (faultCount < SUSPECT_FAULT_COUNT
+            || deliveries.values().stream()
+                .noneMatch(delivery -> job.equals(delivery.job) && isPending(delivery)));
   }
 
   /** Returns the pending deliveries for each slot. */
@@ -76,11 +81,11 @@ final class WorkerSession {
   }
 
   boolean hasIdleSlot() {
-    return acceptsAssignment() && computing.size() < slotCount;
+    return isAvailable() && computing.size() < slotCount;
   }
 
   boolean hasPrefetchCapacity() {
-    return acceptsAssignment() && load < slotCount * Delivery.SLOT_LOAD;
+    return isAvailable() && load < slotCount * Delivery.SLOT_LOAD;
   }
 
   /** Returns when one more attempt would have computed, in median compute times. */

@@ -42,7 +42,10 @@ class ClusterSimulationTest {
   private SimulatedNetwork network;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("stagewrite.cluster-seeds", 30));
+    // The additional seeds have found stalls.
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("stagewrite.cluster-seeds", 30)),
+        IntStream.of(43, 90, 123, 155, 166));
   }
 
   private void startCluster(long seed, int workerCount) {
