@@ -20,6 +20,13 @@ final class TableOutput implements BatchSink {
   /** The buffers of a tiny file take several times its size. */
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
 
+  /** The heap that the uploads beside this process's running queries may retain, in KiB. */
+  private static final Semaphore BACKGROUND_KIBIBYTES =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / 1024));
+
+  private static final int FILE_OVERHEAD_KIBIBYTES = 32;
+
+  private final List<Supplier<Boolean>> backgroundUploads = new ArrayList<>();
   private final Job job;
   private final Attempt attempt;
   private final String sql;
@@ -50,8 +57,32 @@ final class TableOutput implements BatchSink {
     waitingBytes += file.payload().getSizeBytes();
     waitingFiles.add(file);
     if (waitingFiles.size() == MAXIMUM_WAITING_FILE_COUNT || waitingBytes > MAXIMUM_WAITING_BYTES) {
-      uploadFiles();
+      startUpload(
+          List.copyOf(waitingFiles),
+          (int) (waitingBytes / 1024) + FILE_OVERHEAD_KIBIBYTES * waitingFiles.size());
+      close();
     }
+  }
+
+  /** Uploads beside the query if the heap allows it, and otherwise pauses the query. */
+  private void startUpload(List<EncodedFile> files, int kibibytes) {
+    if (!BACKGROUND_KIBIBYTES.tryAcquire(kibibytes)) {
+      putFiles(files);
+      return;
+    }
+    backgroundUploads.add(
+        job.getTable()
+            .getEnvironment()
+            .parallelism()
+            .startTask(
+                () -> {
+                  try {
+                    putFiles(files);
+                    return true;
+                  } finally {
+                    BACKGROUND_KIBIBYTES.release(kibibytes);
+                  }
+                }));
   }
 
   @Override
@@ -61,16 +92,21 @@ final class TableOutput implements BatchSink {
 
   @Override
   public void uploadFiles() {
+    putFiles(waitingFiles);
+    close();
+    backgroundUploads.forEach(Supplier::get);
+  }
+
+  private void putFiles(List<EncodedFile> files) {
     job.getTable()
         .getEnvironment()
         .parallelism()
         .forEach(
-            waitingFiles,
+            files,
             file -> {
               checkCancellation.run();
               file.upload(attempt);
             });
-    close();
   }
 
   @Override
