@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.OperatingSystemMXBean;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -12,6 +13,7 @@ import dev.stagewrite.core.table.Table;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +31,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SparkPeer implements AutoCloseable {
   private static final Path PEER_DIRECTORY = Path.of("benchmarks/peers").toAbsolutePath();
+
+  /** The heap, and also Comet's off-heap memory: 24 GiB, or a quarter of a smaller machine. */
+  private static final String MEMORY_SIZE =
+      Math.min(
+              24 << 10,
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                  >> 22)
+          + "m";
+
   private static final String RESULT_PREFIX = "RESULT ";
   private static final Map<String, String> FORMAT_BY_KIND =
       Map.of("spark", "iceberg", "comet", "iceberg", "connector", "stagewrite", "noop", "noop");
@@ -86,7 +97,7 @@ public final class SparkPeer implements AutoCloseable {
                 "-c",
                 cpus,
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx24g",
+                "-Xmx" + MEMORY_SIZE,
                 "-Xmn4g",
                 "-XX:+UseParallelGC",
                 "-cp",
@@ -127,6 +138,7 @@ public final class SparkPeer implements AutoCloseable {
   private Properties readSettings(Map<String, String> variables, Path workDirectory)
       throws IOException {
     Properties settings = new Properties();
+    settings.put("spark.memory.offHeap.size", MEMORY_SIZE);
     for (String name : kind.equals("comet") ? List.of("spark", "comet") : List.of("spark")) {
       try (InputStream stream =
           Files.newInputStream(PEER_DIRECTORY.resolve(name + ".properties"))) {

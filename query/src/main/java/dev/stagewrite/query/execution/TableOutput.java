@@ -1,5 +1,7 @@
 package dev.stagewrite.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -10,7 +12,9 @@ import dev.stagewrite.query.output.ResultWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an attempt's rows as data files. */
@@ -94,7 +98,9 @@ final class TableOutput implements BatchSink {
   public void uploadFiles() {
     putFiles(waitingFiles);
     close();
-    backgroundUploads.forEach(Supplier::get);
+    for (Supplier<Boolean> upload : backgroundUploads) {
+      requireNonNull(upload.get());
+    }
   }
 
   private void putFiles(List<EncodedFile> files) {
