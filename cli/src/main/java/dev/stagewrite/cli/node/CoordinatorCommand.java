@@ -13,6 +13,7 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.NativeLibraries;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -69,6 +70,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
+    NativeLibraries.startLoadingSnappy();
     Environment environment = Environment.fromVariables(System.getenv());
     CoordinatorSettings coordinatorSettings =
         new CoordinatorSettings(

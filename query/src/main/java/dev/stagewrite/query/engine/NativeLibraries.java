@@ -28,26 +28,37 @@ public final class NativeLibraries {
 
   /** Starts loading in the background, so that the first engine starts sooner. */
   public static void startLoading() {
-    Thread loader =
-        Parallelism.createThreadFactory("stagewrite-preload")
-            .newThread(NativeLibraries::loadLibraries);
+    startLoader(NativeLibraries::loadLibraries);
+  }
+
+  /** As {@link #startLoading}, for a process that encodes manifests but runs no engine. */
+  public static void startLoadingSnappy() {
+    startLoader(() -> loadClasses(Snappy.class.getName()));
+  }
+
+  private static void startLoader(Runnable loading) {
+    Thread loader = Parallelism.createThreadFactory("stagewrite-preload").newThread(loading);
     loader.start();
     // An exit during the unpacking would leave the partial file.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitThread(loader)));
   }
 
-  /** Loads the libraries once, and deletes their temporary files, which stay mapped. */
   static synchronized void loadLibraries() {
-    if (areLoaded) {
-      return;
+    if (!areLoaded) {
+      loadClasses(DUCKDB_CLASS_NAME, Snappy.class.getName());
+      areLoaded = true;
     }
+  }
+
+  /** Loads the libraries of the classes, and deletes their temporary files, which stay mapped. */
+  private static void loadClasses(String... classNames) {
     try {
-      Class.forName(DUCKDB_CLASS_NAME);
-      Class.forName(Snappy.class.getName());
+      for (String className : classNames) {
+        Class.forName(className);
+      }
     } catch (ClassNotFoundException e) {
       throw new IllegalStateException(e);
     }
-    areLoaded = true;
     try {
       Matcher file = UNPACKED_FILE.matcher(new String(Files.readAllBytes(MEMORY_MAP), UTF_8));
       while (file.find()) {
