@@ -29,6 +29,12 @@ public final class BlockWriter implements AutoCloseable {
   /** Long values are appended and encoded in parts of about this size. */
   private static final long SLICE_BYTES = 4 << 20;
 
+  /** A run of this size stays in one core's share of the last-level cache. */
+  private static final long CACHED_RUN_BYTES = 4_000_000;
+
+  /** With a lower mean, the headers and dictionaries of blocks cost more than cache misses. */
+  private static final int MINIMUM_PARTITION_ROW_COUNT = 512;
+
   private static final int GROUP_COUNT = 256;
 
   private final RowType rowType;
@@ -166,6 +172,8 @@ public final class BlockWriter implements AutoCloseable {
     digest += sum;
     bufferedCount += count;
     if (bufferedBytes >= bufferLimitBytes
+        || (bufferedBytes >= CACHED_RUN_BYTES
+            && bufferedCount >= MINIMUM_PARTITION_ROW_COUNT * partitionCount)
         || bufferedCount >= Math.max(MINIMUM_RUN_ROW_COUNT, PARTITION_ROW_COUNT * partitionCount)) {
       flushRun();
     }
