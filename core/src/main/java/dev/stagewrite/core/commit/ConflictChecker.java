@@ -6,12 +6,15 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +90,11 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
     }
     PartitionReplacer replacer =
         new PartitionReplacer(job, ranges, DefinitionChecker.reconcileSchema(job, head.metadata()));
-    return replacer.hasSameFiles(readManifests(baseSnapshot), base.parentManifests())
+    return hasSameRows(replacer, baseSnapshot, head.metadata().currentSnapshot())
             || leadsToBase(
                 head,
                 baseVersion,
-                snapshot ->
-                    replacer.hasSameFiles(
-                        readManifests(snapshot), readManifests(findParent(head, snapshot))))
+                snapshot -> hasSameRows(replacer, snapshot, findParent(head, snapshot)))
         ? Optional.empty()
         : Optional.of("the job's partitions changed");
   }
@@ -118,6 +119,29 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
 
   private static @Nullable Snapshot findParent(TableHead head, Snapshot snapshot) {
     return snapshot.parentId() == null ? null : head.metadata().snapshot(snapshot.parentId());
+  }
+
+  private boolean hasSameRows(
+      PartitionReplacer replacer, @Nullable Snapshot first, @Nullable Snapshot second) {
+    return replacer.hasSameFiles(readManifests(first), readManifests(second))
+        && findDeleteManifests(replacer, first).equals(findDeleteManifests(replacer, second));
+  }
+
+  /** Returns the delete manifests that may apply to the job's partitions. */
+  private Set<Location> findDeleteManifests(
+      PartitionReplacer replacer, @Nullable Snapshot snapshot) {
+    if (snapshot == null || !job.getTable().isInCatalog()) {
+      return Set.of();
+    }
+    return snapshot.deleteManifests(job.getTable().getFileIo()).stream()
+        .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
+        .filter(
+            manifest ->
+                manifest.countLiveFiles() > 0
+                    && (manifest.specId() != job.getSpec().specId()
+                        || replacer.mayOverlap(manifest)))
+        .map(ManifestDescriptor::location)
+        .collect(Collectors.toSet());
   }
 
   private List<ManifestDescriptor> readManifests(@Nullable Snapshot snapshot) {

@@ -79,6 +79,10 @@ final class ReferencedFiles {
           byte[] content = table.getStore().readObject(list);
           boolean hasChecksum = AvroHeader.verifyChecksum(list, content);
           addFile(list);
+          if (table.isInCatalog()) {
+            SnapshotFiles.decodeDeleteManifests(snapshot, content)
+                .forEach(manifest -> addFile(manifest.location()));
+          }
           SnapshotFiles.decodeManifestList(snapshot, content).stream()
               .filter(manifest -> !hasChecksum || filter.test(manifest))
               .forEach(manifest -> manifests.putIfAbsent(manifest.location(), manifest));

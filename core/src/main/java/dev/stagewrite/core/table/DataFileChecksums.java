@@ -64,7 +64,7 @@ public final class DataFileChecksums {
   /** Returns the checksum of a file that was read from the manifest, or null if it is unknown. */
   public @Nullable Integer getCrc32c(DataFile file) {
     if (valuesByPosition.isEmpty()) {
-      return valuesByName.get(new Location(file.location()).getName());
+      return valuesByName.get(Location.parse(file.location()).getName());
     }
     String value = valuesByPosition.get(Math.toIntExact(file.pos()));
     return value.isEmpty() ? null : HexFormat.fromHexDigits(value);

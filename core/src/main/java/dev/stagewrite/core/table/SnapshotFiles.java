@@ -72,20 +72,7 @@ public final class SnapshotFiles {
 
   /** Verifies and decodes the {@code content} of a snapshot's manifest list. */
   public static List<ManifestDescriptor> decodeManifestList(Snapshot snapshot, byte[] content) {
-    Location location = Location.parse(snapshot.manifestListLocation());
-    AvroHeader.verifyChecksum(location, content);
-    List<ManifestDescriptor> manifests;
-    try {
-      manifests =
-          SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
-              .allManifests(new StoreFileIo(unused -> content))
-              .stream()
-              .filter(manifest -> manifest.content() == ManifestContent.DATA)
-              .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
-              .toList();
-    } catch (RuntimeException e) {
-      throw describeCorruption(location, e);
-    }
+    List<ManifestDescriptor> manifests = decodeManifests(snapshot, content, ManifestContent.DATA);
     String fileCount =
         snapshot.summary() == null ? null : snapshot.summary().get("total-data-files");
     if (fileCount != null) {
@@ -95,6 +82,28 @@ public final class SnapshotFiles {
           Long.parseLong(fileCount));
     }
     return manifests;
+  }
+
+  /** Returns the delete manifests in the {@code content} of a snapshot's manifest list. */
+  public static List<ManifestDescriptor> decodeDeleteManifests(Snapshot snapshot, byte[] content) {
+    return decodeManifests(snapshot, content, ManifestContent.DELETES);
+  }
+
+  private static List<ManifestDescriptor> decodeManifests(
+      Snapshot snapshot, byte[] content, ManifestContent kind) {
+    Location location = Location.parse(snapshot.manifestListLocation());
+    AvroHeader.verifyChecksum(location, content);
+
+    try {
+      return SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
+          .allManifests(new StoreFileIo(unused -> content))
+          .stream()
+          .filter(manifest -> manifest.content() == kind)
+          .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
+          .toList();
+    } catch (RuntimeException e) {
+      throw describeCorruption(location, e);
+    }
   }
 
   /**

@@ -299,6 +299,25 @@ class CatalogPointerTest extends VersionPointerContract {
         .hasSize(1);
     assertThat(fixture.loadIcebergTable().currentSnapshot().summary())
         .containsEntry("total-delete-files", "1");
+    assertThat(
+            fixture.table.loadHead().getSnapshot(null).deleteManifests(fixture.table.getFileIo()))
+        .hasSize(2)
+        .allMatch(
+            manifest -> fixture.store.headObject(Location.parse(manifest.path())).isPresent());
+  }
+
+  @Test
+  void refusesPartitionOverwriteAfterRowOfItsPartitionWasDeleted() {
+    Job base = fixture.stageJob("base", APPEND, "eu:1", "us:1");
+    new Committer(base).commitJob();
+    Committer affected =
+        new Committer(fixture.stageJob("affected", WriteMode.OVERWRITE_PARTITIONS, "eu:2"));
+    Committer unaffected =
+        new Committer(fixture.stageJob("unaffected", WriteMode.OVERWRITE_PARTITIONS, "us:2"));
+    engine.addDeleteFile(base.findFragment(0, null).orElseThrow().files().get(0).location());
+    assertFailure(affected::commitJob, ErrorCode.CONFLICT, "partitions changed");
+    unaffected.commitJob();
+    assertThat(fixture.readRows()).containsExactly("eu:1", "us:2");
   }
 
   @Test

@@ -55,6 +55,7 @@ record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier ident
         });
   }
 
+  /** In a partitioned table, {@code dataFile} must be in the partition eu. */
   void addDeleteFile(Location dataFile) {
     changeTable(
         table ->
@@ -63,6 +64,7 @@ record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier ident
                 .addDeletes(
                     FileMetadata.deleteFileBuilder(table.spec())
                         .ofPositionDeletes()
+                        .withPartitionPath(table.spec().isPartitioned() ? "region=eu" : "")
                         .withPath(table.location() + "/data/" + UUID.randomUUID() + ".parquet")
                         .withFileSizeInBytes(1)
                         .withRecordCount(1)
