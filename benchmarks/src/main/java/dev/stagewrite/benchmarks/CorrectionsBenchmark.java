@@ -99,7 +99,7 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
           String suffix = runIndex < 0 ? " warm-up" : "";
           runner.timeStagewrite("stagewrite" + suffix, client, nodes);
           for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) {
-            runner.timePeer(peer.getKey() + suffix, peer.getValue(), coreCount);
+            runner.timePeer(peer.getKey() + suffix, peer.getValue(), client, coreCount);
           }
         }
       }

@@ -21,25 +21,35 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * Times and checks one kind of correction. Each run first writes a new table, partitioned by day.
+ * Times and checks one kind of correction. For each run of either engine, Stagewrite first writes a
+ * new table, partitioned by day.
  */
 public final class CorrectionRunner {
   private static final double REPLAY_RATE = 0.04;
-  private static final long SMALL_FILE_BYTES = 2_000_000;
 
   /** A correction. An upsert changes 1% of the rows, a tenth of which get a new key. */
   public enum Scenario {
     /** Every file has a changed row. */
-    UPSERT_SPREAD("hash(event_id) % 100 = 0"),
+    UPSERT_SPREAD("hash(event_id) % 100 = 0", QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
     /** The changed rows are in the last 4 of 38 days. */
-    UPSERT_RECENT("ingest_date >= DATE '2027-02-04' AND hash(event_id) % 400 < 38"),
+    UPSERT_RECENT(
+        "ingest_date >= DATE '2027-02-04' AND hash(event_id) % 400 < 38",
+        QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
     /** The table has files of 2 MB. */
-    COMPACT("false");
+    COMPACT("false", 2_000_000),
+    /** The table has files of 200 kB. */
+    COMPACT_TINY("false", 200_000);
 
     private final String changeCondition;
+    private final long fileSizeBytes;
 
-    Scenario(String changeCondition) {
+    Scenario(String changeCondition, long fileSizeBytes) {
+      this.fileSizeBytes = fileSizeBytes;
       this.changeCondition = changeCondition;
+    }
+
+    boolean isCompaction() {
+      return fileSizeBytes < QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES;
     }
   }
 
@@ -83,15 +93,7 @@ public final class CorrectionRunner {
             directory.resolve(scenario.name()));
   }
 
-  private void uploadFile(Path file, Location location) {
-    if (environment.store().headObject(location).isEmpty()) {
-      environment.store().putObject(location, Payload.ofFile(file), WriteCondition.NONE);
-    }
-  }
-
-  /** Times a job from submit to visible version. {@code processes} are the local nodes. */
-  public void timeStagewrite(String label, CoordinatorClient client, List<ProcessHandle> processes)
-      throws IOException {
+  private Location loadTable(CoordinatorClient client) {
     Location table = root.resolve(environment.generateUuid());
     QueryRequest load =
         QueryRequest.of(
@@ -102,13 +104,23 @@ public final class CorrectionRunner {
             .withPartitionBy(List.of("ingest_date"))
             .withBatchSizeBytes(0L);
     client.runJob(
-        new JobSubmission(
-            scenario == Scenario.COMPACT ? load.withTargetFileSizeBytes(SMALL_FILE_BYTES) : load,
-            0,
-            0),
+        new JobSubmission(load.withTargetFileSizeBytes(scenario.fileSizeBytes), 0, 0),
         update -> {});
+    return table;
+  }
+
+  private void uploadFile(Path file, Location location) {
+    if (environment.store().headObject(location).isEmpty()) {
+      environment.store().putObject(location, Payload.ofFile(file), WriteCondition.NONE);
+    }
+  }
+
+  /** Times a job from submit to visible version. {@code processes} are the local nodes. */
+  public void timeStagewrite(String label, CoordinatorClient client, List<ProcessHandle> processes)
+      throws IOException {
+    Location table = loadTable(client);
     QueryRequest request =
-        scenario == Scenario.COMPACT
+        scenario.isCompaction()
             ? QueryRequest.ofCompaction("correct", table)
             : QueryRequest.of(
                     "correct",
@@ -128,23 +140,24 @@ public final class CorrectionRunner {
   }
 
   /** Times a copy-on-write MERGE with hash distribution, or {@code rewrite_data_files}. */
-  public void timePeer(String label, SparkPeer peer, int coreCount) throws IOException {
+  public void timePeer(String label, SparkPeer peer, CoordinatorClient client, int coreCount)
+      throws IOException {
     String name = "benchmark.t" + Long.toUnsignedString(System.nanoTime());
     String table = "peer." + name;
     SparkPeer.Result result =
         peer.runStatements(
             table,
             List.of(
-                "CREATE TABLE %s USING iceberg PARTITIONED BY (ingest_date) LOCATION '%s' TBLPROPERTIES ('write.target-file-size-bytes' = '%s') AS SELECT * FROM events"
+                "CALL peer.system.register_table('%s', '%s')"
                     .formatted(
-                        table,
-                        root.resolve(name),
-                        scenario == Scenario.COMPACT
-                            ? SMALL_FILE_BYTES
-                            : QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
+                        name,
+                        Table.at(environment, loadTable(client))
+                            .loadHead()
+                            .metadata()
+                            .metadataFileLocation()),
                 "ALTER TABLE %s SET TBLPROPERTIES ('write.target-file-size-bytes' = '%s', 'write.merge.distribution-mode' = 'hash')"
                     .formatted(table, QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
-                scenario == Scenario.COMPACT
+                scenario.isCompaction()
                     ? "CALL peer.system.rewrite_data_files(table => '%s', options => map('min-input-files', '2', 'max-concurrent-file-group-rewrites', '%s'))"
                         .formatted(name, 2 * coreCount)
                     : "MERGE INTO %s t USING changes c ON t.event_id = c.event_id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"

@@ -20,10 +20,16 @@ public final class CompactCommand implements Runnable {
       description = "Considers only the files that may hold a matching row.")
   private @Nullable String where;
 
+  @Option(
+      names = "--sort-by",
+      paramLabel = "COLUMNS",
+      description = "Sets the table's sort order, and rewrites every file that is considered.")
+  private @Nullable String sortBy;
+
   @Mixin private ExecutionOptions execution;
 
   @Override
   public void run() {
-    execution.runJob(rewrite.toRequest(WriteMode.COMPACT, where));
+    execution.runJob(rewrite.toRequest(WriteMode.COMPACT, where).withSortBy(sortBy));
   }
 }

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the field ids and the partition spec of a job's output, given the table's head. */
 public final class SchemaAssigner {
   private final boolean isOverwrite;
+  private final boolean checksNulls;
   private final List<String> differences = new ArrayList<>();
   private int lastFieldId;
 
-  private SchemaAssigner(boolean isOverwrite, int lastFieldId) {
+  private SchemaAssigner(boolean isOverwrite, boolean checksNulls, int lastFieldId) {
+    this.checksNulls = checksNulls;
     this.isOverwrite = isOverwrite;
     this.lastFieldId = lastFieldId;
   }
@@ -45,6 +47,19 @@ public final class SchemaAssigner {
    */
   public static TableDefinition assignDefinition(
       Schema columns, List<String> partitionBy, WriteMode mode, Optional<TableHead> head) {
+    return assignDefinition(columns, partitionBy, mode, head, /* checksNulls= */ false);
+  }
+
+  /**
+   * As above. With {@code checksNulls}, the writer refuses a NULL in a required column, so a
+   * nullable column may be written to one.
+   */
+  public static TableDefinition assignDefinition(
+      Schema columns,
+      List<String> partitionBy,
+      WriteMode mode,
+      Optional<TableHead> head,
+      boolean checksNulls) {
     TableMetadata metadata = head.map(TableHead::metadata).orElse(null);
     Schema schema =
         metadata == null
@@ -52,7 +67,7 @@ public final class SchemaAssigner {
                 new Schema(
                     replaceUnknownTypes(columns.asStruct()).asStructType().fields(),
                     columns.identifierFieldIds()))
-            : evolveSchema(metadata, columns, mode);
+            : evolveSchema(metadata, columns, mode, checksNulls);
     return TableDefinition.of(PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata))
         .withInheritedSortOrder(metadata != null && metadata.sortOrder().isSorted())
         .withWriterProperties(
@@ -78,12 +93,13 @@ public final class SchemaAssigner {
         keyId, valueId, Types.IntegerType.get(), Types.UnknownType.get());
   }
 
-  private static Schema evolveSchema(TableMetadata metadata, Schema columns, WriteMode mode) {
+  private static Schema evolveSchema(
+      TableMetadata metadata, Schema columns, WriteMode mode, boolean checksNulls) {
     if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
       return metadata.schema();
     }
     SchemaAssigner assigner =
-        new SchemaAssigner(mode == WriteMode.OVERWRITE, metadata.lastColumnId());
+        new SchemaAssigner(mode == WriteMode.OVERWRITE, checksNulls, metadata.lastColumnId());
     Types.StructType struct =
         assigner.mergeStruct("", metadata.schema().asStruct(), columns.asStruct());
     if (!assigner.differences.isEmpty()) {
@@ -157,7 +173,7 @@ public final class SchemaAssigner {
               + " in the output");
       return table;
     }
-    if (table.isRequired() && output.isOptional()) {
+    if (table.isRequired() && output.isOptional() && !checksNulls) {
       differences.add("column '" + path + "' is required in the table and nullable in the output");
     }
     return Types.NestedField.from(table).ofType(type).build();

@@ -162,18 +162,21 @@ public final class CorrectionPlanner {
     List<Integer> sortFieldIds =
         listSortFields(head).stream().limit(1).map(SortField::sourceId).toList();
     BaseVersion.Selection selection = base.selectFiles(engine, filters, rewrite, sortFieldIds);
-    // A sorted group that fills several files is divided among batches by the query planner.
+    // The query planner divides a sorted group that fills several files, and all files for a new
+    // order.
     Map<Boolean, List<List<BaseFile>>> groups =
-        new CompactionSelector(
-                request.targetFileSizeBytes(),
-                sortFieldIds.isEmpty() ? null : schema.findType(sortFieldIds.get(0)))
-            .selectGroups(selection.files()).stream()
-                .collect(
-                    Collectors.partitioningBy(
-                        group ->
-                            !sortFieldIds.isEmpty()
-                                && BaseFile.sumSizeBytes(group)
-                                    > 2 * request.targetFileSizeBytes()));
+        request.sortBy() != null
+            ? Map.of(true, List.of(selection.files()), false, List.of())
+            : new CompactionSelector(
+                    request.targetFileSizeBytes(),
+                    sortFieldIds.isEmpty() ? null : schema.findType(sortFieldIds.get(0)))
+                .selectGroups(selection.files()).stream()
+                    .collect(
+                        Collectors.partitioningBy(
+                            group ->
+                                !sortFieldIds.isEmpty()
+                                    && BaseFile.sumSizeBytes(group)
+                                        > 2 * request.targetFileSizeBytes()));
     List<BaseFile> dividedFiles =
         requireNonNull(groups.get(true)).stream().flatMap(List::stream).toList();
     JobDefinition query =

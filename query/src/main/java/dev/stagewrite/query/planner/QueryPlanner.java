@@ -173,7 +173,8 @@ public final class QueryPlanner {
     Schema resultSchema = OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds);
     checkCsvHeaders(query, sources, resultSchema, head);
     TableDefinition table =
-        SchemaAssigner.assignDefinition(resultSchema, request.partitionBy(), request.mode(), head);
+        SchemaAssigner.assignDefinition(
+            resultSchema, request.partitionBy(), request.mode(), head, /* checksNulls= */ true);
     if (request.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       SchemaAssigner.checkTimeZone(table, request.mode(), request.parseTimeZone());
     }

@@ -11,15 +11,19 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +245,42 @@ class CorrectionTest {
         () -> fixture.openJob(QueryRequest.ofDelete("delete", template.table(), condition)),
         ErrorCode.INVALID_INPUT,
         expectedMessage);
+  }
+
+  @Test
+  void compactionClustersOverlappingFilesOfSortedTable() {
+    runJob(template);
+    assertThat(
+            runJob(QueryRequest.ofCompaction("sort", template.table()).withSortBy("amount"))
+                .rowCount())
+        .isEqualTo(600);
+    String rows =
+        "SELECT * EXCLUDE (range) REPLACE ((hash(id, range) % 15000 / 100)::DECIMAL(12, 2) AS amount) FROM e, range(40)";
+    for (int index = 0; index < 2; index++) {
+      runJob(createRequest(rows).withMode(WriteMode.APPEND).withBatchSizeBytes(null));
+    }
+    runJob(QueryRequest.ofCompaction("cluster", template.table()).withTargetFileSizeBytes(40_000));
+    TableMetadata metadata = table.loadHead().metadata();
+    Types.NestedField amount = metadata.schema().findField("amount");
+    assertThat(
+            SnapshotFiles.mapDataFiles(
+                    table.getEnvironment(),
+                    metadata,
+                    metadata.currentSnapshot(),
+                    file ->
+                        Stream.of(file.lowerBounds(), file.upperBounds())
+                            .map(
+                                bounds ->
+                                    Conversions.<BigDecimal>fromByteBuffer(
+                                        amount.type(), bounds.get(amount.fieldId())))
+                            .toList())
+                .stream()
+                .sorted(Comparator.comparing(bounds -> bounds.get(0)))
+                .flatMap(List::stream)
+                .toList())
+        .hasSizeGreaterThan(4)
+        .isSorted();
+    fixture.assertSameRows(table, "FROM e UNION ALL " + rows + " UNION ALL " + rows);
   }
 
   @Test

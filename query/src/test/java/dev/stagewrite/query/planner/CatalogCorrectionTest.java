@@ -1,0 +1,165 @@
+package dev.stagewrite.query.planner;
+
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.execution.JobRunner;
+import dev.stagewrite.query.inspect.TableQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Corrects a catalog's table that has a required column, delete files and two partition specs. */
+class CatalogCorrectionTest {
+  private static final Location LOCATION = Location.parse("iceberg://lake/billing/invoices");
+
+  @TempDir private Path directory;
+  private Environment environment;
+
+  @Test
+  void appliesDeleteFilesOfAnotherEngine() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Path configuration =
+          Files.write(
+              directory.resolve("catalogs.properties"),
+              catalog.getProperties().entrySet().stream().map(Object::toString).toList());
+      environment =
+          Environment.fromVariables(Map.of(Catalogs.FILE_VARIABLE, configuration.toString()));
+      Table table =
+          catalog.backend.createTable(
+              TableIdentifier.of("billing", "invoices"),
+              new Schema(
+                  Types.NestedField.optional(1, "id", Types.LongType.get()),
+                  Types.NestedField.optional(2, "amount", Types.LongType.get())));
+      runJob(
+          QueryRequest.of(
+                  "first", LOCATION, "SELECT range AS id, 0 AS amount FROM range(8)", Map.of())
+              .withUpsertKeys(List.of("id")));
+      deleteByEquality(table, 1);
+      assertThat(
+              runJob(
+                      QueryRequest.of(
+                              "upsert",
+                              LOCATION,
+                              "SELECT range AS id, 5 AS amount FROM range(1, 3)",
+                              Map.of())
+                          .withUpsertKeys(List.of("id")))
+                  .removedRowCount())
+          .isEqualTo(1);
+      deleteByEquality(table, 3);
+      table.updateSchema().allowIncompatibleChanges().requireColumn("id").commit();
+      table.updateSpec().addField("amount").commit();
+      assertThat(
+              runJob(QueryRequest.ofDelete("delete", LOCATION, "id IN (3, 4)")).removedRowCount())
+          .isEqualTo(1);
+      deleteByEquality(table, 2);
+      runJob(QueryRequest.ofCompaction("compact", LOCATION));
+      runJob(
+          QueryRequest.of("required", LOCATION, "SELECT 7 AS id, 9 AS amount", Map.of())
+              .withUpsertKeys(List.of("id")));
+      assertFailure(
+          () ->
+              runJob(
+                  QueryRequest.of(
+                          "null",
+                          LOCATION,
+                          "SELECT nullif(range, 0) AS id, 9 AS amount FROM range(2)",
+                          Map.of())
+                      .withMode(WriteMode.APPEND)),
+          ErrorCode.DATA_ERROR,
+          "'id'");
+      assertThat(
+              new TableQuery(environment)
+                  .runQuery(
+                      LOCATION,
+                      null,
+                      "SELECT string_agg(id || ':' || amount, ' ' ORDER BY id) AS text FROM t")
+                  .rows())
+          .containsExactly(Map.of("text", "0:0 1:5 5:0 6:0 7:9"));
+    }
+  }
+
+  private CommitResult runJob(QueryRequest request) {
+    return JobRunner.runJob(
+        requireNonNull(new QueryPlanner(environment, 2).openJob(request).job()),
+        directory.resolve("scratch"),
+        1);
+  }
+
+  private void deleteByEquality(Table table, long id) throws IOException, SQLException {
+    Path path = directory.resolve("delete-" + id + ".parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT "
+              + id
+              + "::BIGINT AS id) TO "
+              + Sql.quoteLiteral(path)
+              + " (FIELD_IDS {id: 1})");
+    }
+    // The catalog's backend keeps files in memory, and the jobs keep theirs on disk.
+    table.refresh();
+    InMemoryFileIO catalogFiles = (InMemoryFileIO) table.io();
+    environment
+        .store()
+        .listPage(Location.parse(table.location()), ObjectStore.Depth.DESCENDANTS, null)
+        .objects()
+        .forEach(
+            object ->
+                catalogFiles.addFile(
+                    object.location().uri(), environment.store().readObject(object.location())));
+    table
+        .newRowDelta()
+        .addDeletes(
+            FileMetadata.deleteFileBuilder(table.specs().get(0))
+                .ofEqualityDeletes(1)
+                .withPath(Location.of(path).uri())
+                .withFileSizeInBytes(Files.size(path))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    List<String> locations =
+        new ArrayList<>(List.of(table.currentSnapshot().manifestListLocation()));
+    table
+        .currentSnapshot()
+        .allManifests(catalogFiles)
+        .forEach(manifest -> locations.add(manifest.path()));
+    for (String location : locations) {
+      try (InputStream stream = catalogFiles.newInputFile(location).newStream()) {
+        environment
+            .store()
+            .putObject(
+                Location.parse(location), Payload.of(stream.readAllBytes()), WriteCondition.NONE);
+      }
+    }
+  }
+}
