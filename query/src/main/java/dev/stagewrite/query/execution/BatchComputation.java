@@ -86,7 +86,8 @@ final class BatchComputation implements AutoCloseable {
     boolean isDivisible =
         task.isDivisible() && sources.stream().noneMatch(ParquetExchangeScan.class::isInstance);
     Iterator<Strategy> strategies =
-        (isDivisible ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES).iterator();
+        (isDivisible && !task.readsSortRanges() ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES)
+            .iterator();
     int minimumPassCount = isDivisible ? PassSizer.choosePassCount(task, sources) : 1;
     while (true) {
       Strategy strategy = strategies.next();

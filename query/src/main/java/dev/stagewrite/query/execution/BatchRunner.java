@@ -214,7 +214,7 @@ public final class BatchRunner implements AutoCloseable {
         ? new TableOutput(
             job,
             job.startAttempt(task.batchIndex()),
-            stage.sql(),
+            stage,
             plan.targetFileSizeBytes(),
             checkCancellation)
         : new ExchangeUpload(

@@ -28,13 +28,16 @@ record BatchTask(
 
   /** Returns whether the batch can run in several passes, each over a part of its key hashes. */
   boolean isDivisible() {
-    if (getStage().sink() instanceof TableSink sink
-        && sink.arrangement() != TableSink.Arrangement.QUERY_KEYS) {
-      return false;
-    }
+
     // Every pass would repeat the rows of a scan.
     return description.splits().isEmpty()
         && getStage().listExchanges(ReadMode.PARTITIONED).stream()
             .anyMatch(source -> description.ranges().containsKey(source.viewName()));
+  }
+
+  /** Returns whether the batch reads sort ranges, which a pass cannot divide by a hash. */
+  boolean readsSortRanges() {
+    return getStage().sink() instanceof TableSink sink
+        && sink.arrangement() == TableSink.Arrangement.SORT_RANGES;
   }
 }

@@ -8,7 +8,10 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.exchange.block.KeyFilter;
+import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.output.ResultWriter;
+import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,26 +36,56 @@ final class TableOutput implements BatchSink {
   private final List<Supplier<Boolean>> backgroundUploads = new ArrayList<>();
   private final Job job;
   private final Attempt attempt;
-  private final String sql;
-  private final long targetFileSizeBytes;
+  private final StagePlan stage;
+  private final FileOptions options;
   private final Runnable checkCancellation;
   private final List<EncodedFile> waitingFiles = new ArrayList<>();
   private final AtomicLong sizeBytes = new AtomicLong();
   private long waitingBytes;
+  private @Nullable ResultWriter writer;
 
   TableOutput(
-      Job job, Attempt attempt, String sql, long targetFileSizeBytes, Runnable checkCancellation) {
+      Job job,
+      Attempt attempt,
+      StagePlan stage,
+      long targetFileSizeBytes,
+      Runnable checkCancellation) {
     this.job = job;
     this.attempt = attempt;
-    this.sql = sql;
-    this.targetFileSizeBytes = targetFileSizeBytes;
+    this.stage = stage;
+    this.options = FileOptions.of(job, targetFileSizeBytes);
     this.checkCancellation = checkCancellation;
   }
 
   @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
-    ResultWriter.encodeResult(
-        query.prepareQuery(sql), FileOptions.of(job, targetFileSizeBytes), this::addFile);
+    if (!waitingFiles.isEmpty()) {
+      startUpload();
+    }
+    ResultStream rows = query.prepareQuery(stage.sql());
+    if (writer == null) {
+      writer = new ResultWriter(rows, options, this::addFile);
+    }
+    writer.writeRows(rows);
+    // The next pass has other partitions, or starts the sort order again.
+    TableSink.Arrangement arrangement = ((TableSink) stage.sink()).arrangement();
+    if (arrangement == TableSink.Arrangement.TABLE_PARTITIONS
+        || (arrangement == TableSink.Arrangement.QUERY_KEYS && options.isSorted())) {
+      writer.finishFiles();
+    }
+  }
+
+  @Override
+  public void finishOutput(long inputRowCount) {
+    requireNonNull(writer).finishFiles();
+    closeWriter();
+  }
+
+  private void closeWriter() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
   }
 
   /** Keeps a file for the stage phase, unless so much is waiting that the heap could run out. */
@@ -61,15 +94,15 @@ final class TableOutput implements BatchSink {
     waitingBytes += file.payload().getSizeBytes();
     waitingFiles.add(file);
     if (waitingFiles.size() == MAXIMUM_WAITING_FILE_COUNT || waitingBytes > MAXIMUM_WAITING_BYTES) {
-      startUpload(
-          List.copyOf(waitingFiles),
-          (int) (waitingBytes / 1024) + FILE_OVERHEAD_KIBIBYTES * waitingFiles.size());
-      close();
+      startUpload();
     }
   }
 
   /** Uploads beside the query if the heap allows it, and otherwise pauses the query. */
-  private void startUpload(List<EncodedFile> files, int kibibytes) {
+  private void startUpload() {
+    List<EncodedFile> files = List.copyOf(waitingFiles);
+    int kibibytes = (int) (waitingBytes / 1024) + FILE_OVERHEAD_KIBIBYTES * files.size();
+    clearWaitingFiles();
     if (!BACKGROUND_KIBIBYTES.tryAcquire(kibibytes)) {
       putFiles(files);
       return;
@@ -97,7 +130,7 @@ final class TableOutput implements BatchSink {
   @Override
   public void uploadFiles() {
     putFiles(waitingFiles);
-    close();
+    clearWaitingFiles();
     for (Supplier<Boolean> upload : backgroundUploads) {
       requireNonNull(upload.get());
     }
@@ -122,6 +155,11 @@ final class TableOutput implements BatchSink {
 
   @Override
   public void close() {
+    closeWriter();
+    clearWaitingFiles();
+  }
+
+  private void clearWaitingFiles() {
     waitingFiles.clear();
     waitingBytes = 0;
   }

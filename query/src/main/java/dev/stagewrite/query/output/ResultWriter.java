@@ -11,9 +11,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Runs a query and encodes its rows as Iceberg data files, with one open file for each partition.
+ * Runs queries of the same columns and encodes their rows as Iceberg data files, with one open file
+ * for each partition.
  */
-public final class ResultWriter {
+public final class ResultWriter implements AutoCloseable {
   /** The size at which a file is finished, unless the job sets another. */
   public static final long DEFAULT_TARGET_FILE_SIZE_BYTES = 128L << 20;
 
@@ -22,7 +23,20 @@ public final class ResultWriter {
 
   private static final AtomicInteger WRITER_COUNT = new AtomicInteger();
 
-  private ResultWriter() {}
+  private final ChunkEncoder encoder;
+
+  /** Creates a writer for results with the columns of {@code result}. */
+  public ResultWriter(ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
+    this(result, options, MEMORY_LIMIT_BYTES, sink);
+  }
+
+  private ResultWriter(
+      ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
+    encoder =
+        new ChunkEncoder(
+            options, result.getColumns(), () -> memoryLimitBytes / WRITER_COUNT.get(), sink);
+    WRITER_COUNT.incrementAndGet();
+  }
 
   /**
    * Encodes the result of {@code sql} as {@link #encodeResult} does, and uploads each file on this
@@ -48,12 +62,6 @@ public final class ResultWriter {
     encodeResult(engine, sql, options, MEMORY_LIMIT_BYTES, sink);
   }
 
-  /** Runs a prepared query, and encodes its result. */
-  public static void encodeResult(
-      ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
-    encodeResult(result, options, MEMORY_LIMIT_BYTES, sink);
-  }
-
   /** Encodes within this writer's share of {@code memoryLimitBytes}. */
   static void encodeResult(
       Engine engine,
@@ -61,22 +69,26 @@ public final class ResultWriter {
       FileOptions options,
       long memoryLimitBytes,
       Consumer<EncodedFile> sink) {
-    try (ResultStream result = new ResultStream(engine, sql)) {
-      encodeResult(result, options, memoryLimitBytes, sink);
+    try (ResultStream result = new ResultStream(engine, sql);
+        ResultWriter writer = new ResultWriter(result, options, memoryLimitBytes, sink)) {
+      writer.writeRows(result);
+      writer.finishFiles();
     }
   }
 
-  private static void encodeResult(
-      ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
+  /** Runs a prepared query, and adds its rows to the open files. */
+  public void writeRows(ResultStream result) {
+    result.readChunks(encoder::writeChunk);
+  }
 
-    WRITER_COUNT.incrementAndGet();
-    try (ChunkEncoder encoder =
-        new ChunkEncoder(
-            options, result.getColumns(), () -> memoryLimitBytes / WRITER_COUNT.get(), sink)) {
-      result.readChunks(encoder::writeChunk);
-      encoder.finishFiles();
-    } finally {
-      WRITER_COUNT.decrementAndGet();
-    }
+  /** Finishes the open files. Further rows start new ones. */
+  public void finishFiles() {
+    encoder.finishFiles();
+  }
+
+  @Override
+  public void close() {
+    encoder.close();
+    WRITER_COUNT.decrementAndGet();
   }
 }

@@ -23,6 +23,16 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
     return field.transform().toString().startsWith("bucket");
   }
 
+  /** Returns false if the table can hardly have more than a few thousand partitions. */
+  boolean mayHaveManyPartitions() {
+    return spec.fields().size() > 1
+        || spec.fields().stream()
+            .anyMatch(
+                field ->
+                    !field.transform().toString().matches("year|month|day|bucket\\[\\d{1,3}]")
+                        && spec.schema().findType(field.sourceId()).typeId() != Type.TypeID.DATE);
+  }
+
   /** Returns an expression that is equal in exactly the rows with one value of {@code field}. */
   String formatPartitionKey(PartitionField field, UnaryOperator<String> columnSql) {
     String value = formatField(field.sourceId(), columnSql);

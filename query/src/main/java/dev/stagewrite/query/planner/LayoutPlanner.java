@@ -121,7 +121,8 @@ final class LayoutPlanner {
         || !new PartitionLocality(context, layout, rows).isFollowed(lastStage, combined, stages)) {
       exchangeByHash(
           partitionKeys,
-          !partitionKeys.isEmpty() && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES);
+          layout.mayHaveManyPartitions()
+              && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES);
     } else {
       writeInPlace(combined, new TableSink(Arrangement.QUERY_KEYS, layout.targetFileSizeBytes()));
     }

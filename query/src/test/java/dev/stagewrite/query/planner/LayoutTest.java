@@ -184,6 +184,16 @@ class LayoutTest {
   }
 
   @Test
+  void continuesFilesAcrossThePassesOfABatch() {
+    fixture.addInput(
+        "large", "SELECT (hash(v) % 10000000)::BIGINT AS k FROM range(500000) r(v)", 2);
+    QueryRequest request =
+        fixture.createRequest("FROM large ORDER BY k").withTargetFileSizeBytes(4_000_000);
+    runJob(request);
+    assertThat(listFiles(request.table())).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
   void combinesKeyRangesWithoutRepeatingARowGroup() {
     InputFile file =
         new InputFile(
