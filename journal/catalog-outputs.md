@@ -20,6 +20,10 @@ would be a second update that can lag or fail, so the catalog's own commit had t
 The first test run failed on every commit: the fixture's clock was days ahead, and Iceberg refuses a snapshot over a minute ahead of the
 server. The fences passed, so this was the endless case above, and the bound reported the server's reason.
 
+Spark then failed to read a table after `gc`. Cleanup counted only data manifests as references, and deleted a delete manifest that a job
+had rewritten. The unit test had passed, because its scan skipped that manifest for having no live entry. The same omission let a
+partition overwrite pass over another engine's row deletes.
+
 ## Limits
 
 No requirement covers the number of a table's specs. If another engine adds a spec without a new partition field and restores the

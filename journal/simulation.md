@@ -17,10 +17,10 @@ writes that it saw, so it shares no logic with the committer. Every data file ha
 every open job must commit, and one `gc` must leave nothing unreferenced.
 
 A rewrite of the protocol as state machines would have run faster than threads, but would not have been the production
-code. A seed costs tens of milliseconds of CPU and has about 260 events.
+code. A seed costs tens of milliseconds of CPU and has a few hundred events.
 
 Not covered: the simulation runs each process sequentially, so races between the threads of one committer are left to
-the real-process tests. It has no multipart uploads, schema changes or generations.
+the real-process tests. It has no multipart uploads, schema changes, attempt generations, delete files or catalogs.
 
 ## It can fail
 
@@ -43,6 +43,39 @@ of requests changes the seeds.
 
 The hardest is expiry, which needs a committer that stalls between the pointer and its state, a second version, and an
 expiry, in that order. The 5,000 seeds of the test suite are 12 times that depth.
+
+## Stages and rewrites
+
+Each record carries its lineage, and the observer tracks rows through rewritten files. At first one scenario mixed stages, losses,
+rewrites and maintenance, and 5,000 seeds missed four removed guards: each needs five or more events in order, on one job. A seed now
+selects one of three scenarios: racing processes, one stage graph with losses, or a history of ten jobs with deferred commits. With
+six jobs, that history still missed the set comparison.
+
+| Rule and guard removed | First failing seed, on three threads |
+|---|---|
+| 12: create-only stage records | 16 |
+| 12: a stage without its record is missing | 0 |
+| 12: reserved index ranges | 4 |
+| 15: the committer skips exchange data | 24 |
+| 15: consumers are complete | 28 |
+| 15: their output is replicated | 696 |
+| 15: a consumer without batches passes the need on | 2072 |
+| 16: generations in keys and reports | 1 |
+| 16: the committer compares generations | 424 |
+| 16: dependents restart | 36 |
+| 16: indirect dependents restart | 1708 |
+| 16: the consumer's own record is read | 124 |
+| 16: the state names the lost generation | 32 |
+| 16: `--restart` resolves the intent | 139 |
+| 7: the parent links reach the base | 101 |
+| 7: an expired parent refuses | 1675 |
+| 18: removed files are live | 129 |
+| 18: unread matching files refuse | 33 |
+| 18: sets are compared, not sequence numbers | 857 |
+| 18: inserted keys match | 33 |
+| 18: no `--base-version` | 33 |
+
+The guards of `model/stages.pml` that the query runtime implements, such as the digest of recomputed output, are outside this simulation.
 
 ## Results
 

@@ -80,7 +80,7 @@ final class Simulation {
 
   /** Jobs run one at a time, and some commit only after later jobs, rollbacks and expiries. */
   private List<JobActors> startHistoryScenario() {
-    List<JobActors> jobs = drawJobs(6);
+    List<JobActors> jobs = drawJobs(10);
     TableActors maintenance = new TableActors(world);
     List<Consumer<Table>> steps = new ArrayList<>();
     for (JobActors job : jobs) {

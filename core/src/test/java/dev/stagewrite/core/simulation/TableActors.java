@@ -74,6 +74,6 @@ record TableActors(World world) {
   }
 
   private long drawVersion() {
-    return 1 + world.random().nextInt(3);
+    return Math.max(1, world.model().getPublishedVersions().size() - world.random().nextInt(3));
   }
 }

@@ -2,6 +2,8 @@ package dev.stagewrite.core.testing;
 
 import dev.stagewrite.core.storage.Location;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -42,6 +44,21 @@ public final class TestCatalog implements AutoCloseable {
     context.addServlet(new RESTCatalogServlet(new FaultyAdapter()), "/*");
     server.setHandler(context);
     server.start();
+  }
+
+  /**
+   * Serves a catalog for the local directory {@code arguments[0]} until standard input ends, and
+   * writes its configuration to {@code catalogs.properties} there.
+   */
+  public static void main(String[] arguments) throws Exception {
+    Path directory = Path.of(arguments[0]);
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Files.write(
+          directory.resolve("catalogs.properties"),
+          catalog.getProperties().entrySet().stream().map(Object::toString).toList());
+      System.out.println(catalog.server.getURI());
+      System.in.readAllBytes();
+    }
   }
 
   /** Returns the configuration of this catalog under the name {@code lake}. */
