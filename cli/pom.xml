@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.stagewrite</groupId>
     <artifactId>stagewrite-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-cli</artifactId>
   <description>The command line, the local cluster launcher and the demo.</description>

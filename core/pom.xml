@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.stagewrite</groupId>
     <artifactId>stagewrite-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-core</artifactId>
   <description>The commit protocol and its object store clients.</description>
@@ -85,6 +85,12 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

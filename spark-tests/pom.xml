@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.stagewrite</groupId>
     <artifactId>stagewrite-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-spark-tests</artifactId>
   <description>Tests the shaded connector jar on a user's class path: Spark and Iceberg's runtime. Not shipped.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.stagewrite</groupId>
     <artifactId>stagewrite-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-spark</artifactId>
   <description>The Spark DataSource V2 writer.</description>

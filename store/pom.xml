@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.stagewrite</groupId>
     <artifactId>stagewrite-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-store</artifactId>
   <description>The bundled S3 service.</description>

@@ -20,6 +20,7 @@ import dev.stagewrite.cli.table.HistoryCommand;
 import dev.stagewrite.cli.table.RepairCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
+import dev.stagewrite.core.Release;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
 /** The entry point of {@code bin/stagewrite}. */
 @Command(
     name = "stagewrite",
-    version = "stagewrite 0.1.0",
+    versionProvider = Main.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     description = "Publishes one parallel SQL query as one Apache Iceberg table version.",
     footer = {
@@ -77,6 +78,13 @@ public final class Main {
       versionHelp = true,
       description = "Shows the release.")
   boolean isVersionRequested;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"stagewrite " + Release.readVersion()};
+    }
+  }
 
   private Main() {}
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Release;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -203,7 +204,8 @@ public final class SparkPeer implements AutoCloseable {
         + Files.readString(listFile).strip()
         + (kind.equals("connector")
             ? File.pathSeparator
-                + Path.of("spark/target/stagewrite-spark-0.1.0.jar").toAbsolutePath()
+                + Path.of("spark/target/stagewrite-spark-" + Release.readVersion() + ".jar")
+                    .toAbsolutePath()
             : "");
   }
 

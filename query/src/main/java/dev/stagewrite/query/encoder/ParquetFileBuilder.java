@@ -2,6 +2,7 @@ package dev.stagewrite.query.encoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.core.Release;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.storage.Payload;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines encoded row groups into a Parquet file. */
 final class ParquetFileBuilder {
+  private static final String CREATED_BY =
+      "stagewrite version " + Release.readVersion() + " (build release)";
   private static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
 
   private final ParquetSchema schema;
@@ -64,7 +67,7 @@ final class ParquetFileBuilder {
 
     FileMetaData metadata =
         new FileMetaData(2, schema.getElements(), rowCount, rowGroups)
-            .setCreated_by("stagewrite version 0.1.0 (build release)")
+            .setCreated_by(CREATED_BY)
             .setColumn_orders(
                 Collections.nCopies(
                     statistics.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ import java.util.stream.Stream;
 final class Installation {
   private static final Path ARCHIVE =
       Path.of(
-          System.getProperty("stagewrite.project-directory"), "cli/target/stagewrite-0.1.0.tar.gz");
+          System.getProperty("stagewrite.project-directory"),
+          "cli/target/stagewrite-" + Release.readVersion() + ".tar.gz");
   private final Path directory;
 
   /** The exit code and both output streams of one command. */
