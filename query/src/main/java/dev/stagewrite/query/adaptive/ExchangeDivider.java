@@ -100,14 +100,32 @@ final class ExchangeDivider {
                 .flatMapToLong(size -> Arrays.stream(size.producerBytes()))
                 .filter(bytes -> bytes > 0)
                 .count());
-    double batchBytes =
-        (double) Math.max(1, totalBytes)
-            / OutputFileSizer.limitBatchCount(
-                sizer.settings(),
-                stage,
-                batchCount,
-                totalBytes,
-                sources.stream().map(sizes).mapToInt(size -> size.producerBytes().length).sum());
+    int targetCount =
+        OutputFileSizer.limitBatchCount(
+            sizer.settings(),
+            stage,
+            batchCount,
+            totalBytes,
+            sources.stream().map(sizes).mapToInt(size -> size.producerBytes().length).sum());
+    int start = batches.size();
+    // Uneven partitions can yield a few batches too many, which would take a round of their own.
+    for (double growth : List.of(1.0, 1.1, 1.25)) {
+      batches.subList(start, batches.size()).clear();
+      addPartitionBatches(
+          sources, partBytes, growth * (double) Math.max(1, totalBytes) / targetCount);
+      if (countRounds(batches.size() - start) <= countRounds(targetCount)) {
+        break;
+      }
+    }
+  }
+
+  private long countRounds(int batchCount) {
+    return ExchangeSizer.divideUp(batchCount, Math.max(1, sizer.settings().slotCount()));
+  }
+
+  private void addPartitionBatches(
+      List<ExchangeSource> sources, long[] partBytes, double batchBytes) {
+    int partCount = partBytes.length;
     for (Interval parts : divideEvenly(partBytes, batchBytes)) {
       Map<String, ExchangeRange> ranges = new TreeMap<>();
       for (ExchangeSource source : sources) {

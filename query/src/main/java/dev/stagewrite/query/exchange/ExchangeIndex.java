@@ -18,6 +18,7 @@ import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.ReadMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -126,8 +127,13 @@ public final class ExchangeIndex {
     long[] partitionBytes =
         new long[((ExchangeSink) stages.readDecision(stageIndex).plan().sink()).partitionCount()];
     for (IndexGroup group : stageGroups) {
+      // The rows of a hot key compress well, but take as long as others.
+      double rowBytes =
+          (double) Arrays.stream(group.sizes()).sum()
+              / (double) Math.max(1, Arrays.stream(group.rowCounts()).sum());
       for (int index = 0; index < group.sizes().length; index++) {
-        partitionBytes[index % partitionBytes.length] += group.sizes()[index];
+        partitionBytes[index % partitionBytes.length] +=
+            Math.max(group.sizes()[index], (long) (rowBytes * (double) group.rowCounts()[index]));
       }
     }
     List<IndexGroup.Producer> producers =

@@ -11,6 +11,7 @@ import dev.stagewrite.query.exchange.block.BlockOutput;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -103,5 +104,14 @@ public record ExchangeOutput(
     return producer != null && producer.has("content")
         ? of(fragment).decodeSegments().stream().mapToLong(Segment::rowCount).sum()
         : fragment.sumRowCounts();
+  }
+
+  /** Returns the fraction of all rows by which the largest partition exceeds the mean. */
+  public double computeSkew() {
+    LongSummaryStatistics rowCounts =
+        decodeSegments().stream().mapToLong(Segment::rowCount).summaryStatistics();
+    return rowCounts.getCount() == 0
+        ? 0
+        : (double) rowCounts.getMax() / (double) rowCounts.getSum() - 1.0 / indexCount;
   }
 }

@@ -8,7 +8,8 @@ import java.util.function.Function;
  * The measured or estimated size of an exchange.
  *
  * @param producerBytes the stored size of each producer batch's rows
- * @param partitionBytes the stored size of each exchange partition
+ * @param partitionBytes the stored size of each exchange partition, or that of as many average rows
+ *     if that is larger
  * @param decodedBytes the size of all rows in DuckDB's vectors
  * @param rangeSizes returns for each producer batch the stored size of a range of partitions
  */

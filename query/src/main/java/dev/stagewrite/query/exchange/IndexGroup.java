@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * that segment, and ends with its CRC32C.
  *
  * @param sizes the total size of the segments of each index
+ * @param rowCounts their total number of rows
  * @param rowOffsets where each row of the table starts, and after the last the table's size
  * @param table null if it is so large that it is stored as an object of its own
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record IndexGroup(
-    List<Producer> producers, long[] sizes, int[] rowOffsets, byte @Nullable [] table) {
+    List<Producer> producers,
+    long[] sizes,
+    long[] rowCounts,
+    int[] rowOffsets,
+    byte @Nullable [] table) {
   static final RecordFormat<IndexGroup> FORMAT =
       RecordFormat.of("exchange index", IndexGroup.class, 2);
 
@@ -48,6 +53,7 @@ record IndexGroup(
     List<ExchangeOutput> outputs = fragments.stream().map(ExchangeOutput::of).toList();
     int rowCount = outputs.stream().mapToInt(ExchangeOutput::indexCount).max().orElse(0);
     long[] sizes = new long[rowCount];
+    long[] rowCounts = new long[rowCount];
     int[] rowOffsets = new int[rowCount + 1];
     for (Fragment fragment : fragments) {
       ExchangeOutput output = outputs.get(producers.size());
@@ -63,13 +69,15 @@ record IndexGroup(
               output.decodedBytes()));
       for (Segment segment : segments) {
         sizes[segment.index()] += segment.length();
+        rowCounts[segment.index()] += segment.rowCount();
         rowOffsets[segment.index() + 1] += ENTRY_BYTES;
       }
     }
     for (int row = 0; row < rowCount; row++) {
       rowOffsets[row + 1] += rowOffsets[row] + Integer.BYTES;
     }
-    return new IndexGroup(producers, sizes, rowOffsets, encodeTable(outputs, rowOffsets));
+    return new IndexGroup(
+        producers, sizes, rowCounts, rowOffsets, encodeTable(outputs, rowOffsets));
   }
 
   private static byte[] encodeTable(List<ExchangeOutput> outputs, int[] rowOffsets) {
@@ -98,7 +106,7 @@ record IndexGroup(
   }
 
   IndexGroup withoutTable() {
-    return new IndexGroup(producers, sizes, rowOffsets, null);
+    return new IndexGroup(producers, sizes, rowCounts, rowOffsets, null);
   }
 
   /**

@@ -40,7 +40,7 @@ public final class BatchRunner implements AutoCloseable {
   private final MemoryPool memoryPool;
   private final SourceFetcher fetcher;
   private final ScratchSpace scratchSpace;
-  private final ReductionTracker reductions = new ReductionTracker();
+  private final ReductionTracker reductions;
 
   /**
    * Counts the runner itself and each open batch. The last one to close frees the shared resources.
@@ -97,6 +97,7 @@ public final class BatchRunner implements AutoCloseable {
     }
     this.engines = new EnginePool(plan.session(), settings, engineFactory);
     this.memoryPool = memoryPool;
+    this.reductions = new ReductionTracker(plan.sizing().slotCount());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
     this.fetcher = new SourceFetcher(stages, engines, settings.scratchRoot(), scratchSpace);
   }

@@ -76,6 +76,8 @@ final class ExchangeUpload implements BatchSink {
     }
     if (task.getStage().hints().unreducedSql() != null && !isUnreduced) {
       reductions.addMeasurement(task.stageIndex(), inputRowCount, file.rowCount());
+    } else if (isUnreduced) {
+      reductions.addUnreducedOutput(task.stageIndex(), (ExchangeOutput) file.description());
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.query.exchange.ExchangeOutput;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides from a process's earlier batches of a stage whether its partial aggregate, DISTINCT or
@@ -18,11 +21,17 @@ final class ReductionTracker {
   private static final int SKIPPED_BATCH_COUNT = 31;
 
   private final Map<Integer, Integer> remainingSkipCounts = new HashMap<>();
+  private final Set<Integer> skewedStages = new HashSet<>();
+  private final int slotCount;
+
+  ReductionTracker(int slotCount) {
+    this.slotCount = slotCount;
+  }
 
   synchronized boolean shouldSkipReduction(int stageIndex) {
     int remainingCount = remainingSkipCounts.getOrDefault(stageIndex, 0);
     remainingSkipCounts.put(stageIndex, Math.max(0, remainingCount - 1));
-    return remainingCount > 0;
+    return remainingCount > 0 && !skewedStages.contains(stageIndex);
   }
 
   synchronized void addMeasurement(int stageIndex, long inputRowCount, long outputRowCount) {
@@ -31,5 +40,15 @@ final class ReductionTracker {
             && outputRowCount >= MINIMUM_OUTPUT_ROW_COUNT
             && outputRowCount * MINIMUM_REDUCTION_FACTOR > inputRowCount;
     remainingSkipCounts.put(stageIndex, isIneffective ? SKIPPED_BATCH_COUNT : 0);
+  }
+
+  /**
+   * Keeps the reduction from now on if, without it, one key has more than a slot's share of the
+   * rows.
+   */
+  synchronized void addUnreducedOutput(int stageIndex, ExchangeOutput output) {
+    if (output.computeSkew() * slotCount > 1) {
+      skewedStages.add(stageIndex);
+    }
   }
 }

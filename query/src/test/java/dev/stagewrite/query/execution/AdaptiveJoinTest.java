@@ -144,4 +144,27 @@ class AdaptiveJoinTest {
         .deleteObjects(List.of(job.findFragment(1, null).orElseThrow().files().get(0).location()));
     fixture.finishAndCompare(job);
   }
+
+  @Test
+  void keepsAPartialAggregateThatRemovesAHotKey() {
+    String key = "CASE WHEN range % 3 = 0 THEN -1 ELSE range END AS k";
+    int partial =
+        fixture.addStage(
+            "SELECT DISTINCT " + key + " FROM a",
+            List.of("k"),
+            Reproducibility.SAME_ROWS,
+            StageHints.of(List.of(), List.of(), "SELECT " + key + " FROM a"),
+            fixture.addInput("a", "FROM range(90000)", 3));
+    fixture.addStage(
+        "SELECT DISTINCT k FROM x",
+        List.of(),
+        new ExchangeSource("x", partial, ReadMode.PARTITIONED));
+    Job job = fixture.openJob(new SizingSettings(8, 0L, 0), true);
+
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      JobRunner.runBatches(runner, List.of(0, 1, 2));
+    }
+
+    assertThat(listRowCounts(job, partial)).containsExactly(20001L, 30000L, 20001L);
+  }
 }
