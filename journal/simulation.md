@@ -42,7 +42,7 @@ of requests changes the seeds.
 | Metadata numbers | Delete metadata above the pointer's number | 141 | The pointer names a deleted file |
 
 The hardest is expiry, which needs a committer that stalls between the pointer and its state, a second version, and an
-expiry, in that order. The 5,000 seeds of the test suite are 12 times that depth.
+expiry, in that order.
 
 ## Stages and rewrites
 
@@ -75,6 +75,7 @@ six jobs, that history still missed the set comparison.
 | 18: inserted keys match | 33 |
 | 18: no `--base-version` | 33 |
 
+A seed now has about 500 events, so the test suite runs 2,500 seeds. Seeds 0 to 4,999 had 2,530,775 events and no violation.
 The guards of `model/stages.pml` that the query runtime implements, such as the digest of recomputed output, are outside this simulation.
 
 ## Results

@@ -9,7 +9,6 @@ import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,15 +73,6 @@ public record JobPlan(
   public IntStream streamDependents(int stageIndex) {
     return IntStream.range(stageIndex + 1, stages.size())
         .filter(index -> stages.get(index).dependencies().contains(stageIndex));
-  }
-
-  /** Returns the chunk with the description of a batch, or empty if the plan has none for it. */
-  public OptionalInt findChunkIndex(int batchIndex) {
-    int stageIndex = getStageIndex(batchIndex);
-    int offset = batchIndex - stages.get(stageIndex).firstBatchIndex();
-    return offset < stages.get(stageIndex).inputCount()
-        ? OptionalInt.of(getInputIndex(stageIndex, offset) / chunkSize)
-        : OptionalInt.empty();
   }
 
   /** Returns the index of a stage's batch description in the concatenation of all chunks. */

@@ -158,11 +158,6 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
     return getJobPrefix(jobId).resolve("stages");
   }
 
-  /** Returns the key of an exchange index in a job of format version 1. */
-  public Location getExchangeIndex(String jobId, int index) {
-    return getJobPrefix(jobId).resolve("exchange/" + index);
-  }
-
   /** Returns the key of a job's profile. */
   public Location getProfile(String jobId) {
     return getJobPrefix(jobId).resolve("profile");
