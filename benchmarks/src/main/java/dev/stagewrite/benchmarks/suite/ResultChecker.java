@@ -2,10 +2,14 @@ package dev.stagewrite.benchmarks.suite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
@@ -37,6 +42,7 @@ public final class ResultChecker {
   private final Environment environment;
   private final String checksumQuery;
   private final Checksum emptyChecksum;
+  private final boolean hasLocalInputs;
   private @Nullable Checksum expectedChecksum;
 
   /** What a checked table held. */
@@ -56,6 +62,7 @@ public final class ResultChecker {
       for (Map.Entry<String, List<Location>> input : inputs.entrySet()) {
         hasAllRows &= createView(database, input.getKey(), input.getValue().get(0));
       }
+      hasLocalInputs = hasAllRows;
       checksumQuery = formatChecksumQuery(database.queryRows("DESCRIBE " + sql));
       emptyChecksum = Checksum.parse(computeChecksum(database, "FROM (" + sql + "\n) LIMIT 0"));
       if (hasAllRows) {
@@ -115,6 +122,30 @@ public final class ResultChecker {
         SnapshotFiles.mapDataFiles(
             environment, metadata, metadata.currentSnapshot(), DataFile::copyWithoutStats);
     List<Location> locations = files.stream().map(file -> Location.parse(file.location())).toList();
+    Optional<CoordinatorClient> client = CoordinatorClient.fromVariables(System.getenv());
+    Checksum checksum =
+        hasLocalInputs || client.isEmpty() || locations.isEmpty()
+            ? checkLocally(locations)
+            : checkOnCluster(client.get(), locations);
+    if (expectedChecksum == null) {
+      expectedChecksum = checksum;
+    } else if (!checksum.matchesChecksum(expectedChecksum)) {
+      throw new IllegalStateException(
+          "Table " + metadata.location() + " has " + checksum + "; expected " + expectedChecksum);
+    }
+    long[] sizes = files.stream().mapToLong(DataFile::fileSizeInBytes).sorted().toArray();
+    long sizeBytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
+    environment
+        .sleeper()
+        .sleep(Duration.ofMillis(Math.min(3000, sizeBytes / DELETED_BYTES_PER_MILLISECOND)));
+    return new Output(
+        checksum.rowCount(),
+        sizes.length,
+        sizeBytes,
+        sizes.length == 0 ? 0 : sizes[sizes.length / 2]);
+  }
+
+  private Checksum checkLocally(List<Location> locations) throws IOException {
     Checksum checksum = emptyChecksum;
     try (PlainDuckDb database = new PlainDuckDb()) {
       for (int start = 0; start < locations.size(); start += FILES_PER_DOWNLOAD) {
@@ -133,22 +164,38 @@ public final class ResultChecker {
         ScratchDirectory.deleteRecursively(directory);
       }
     }
-    if (expectedChecksum == null) {
-      expectedChecksum = checksum;
-    } else if (!checksum.matchesChecksum(expectedChecksum)) {
-      throw new IllegalStateException(
-          "Table " + metadata.location() + " has " + checksum + "; expected " + expectedChecksum);
-    }
-    long[] sizes = files.stream().mapToLong(DataFile::fileSizeInBytes).sorted().toArray();
-    long sizeBytes = files.stream().mapToLong(DataFile::fileSizeInBytes).sum();
+    return checksum;
+  }
+
+  /** One machine would need minutes to download the output of a cluster. */
+  private Checksum checkOnCluster(CoordinatorClient client, List<Location> locations)
+      throws IOException {
+    Location table =
+        Location.parse(
+            locations
+                .get(0)
+                .uri()
+                .replaceFirst("(s3://[^/]+).*", "$1/checksums/" + environment.generateUuid()));
+    client.runJob(
+        new JobSubmission(
+            QueryRequest.of("checksum", table, checksumQuery, Map.of("checked_rows", locations)),
+            0,
+            0),
+        update -> {});
     environment
-        .sleeper()
-        .sleep(Duration.ofMillis(Math.min(3000, sizeBytes / DELETED_BYTES_PER_MILLISECOND)));
-    return new Output(
-        checksum.rowCount(),
-        sizes.length,
-        sizeBytes,
-        sizes.length == 0 ? 0 : sizes[sizes.length / 2]);
+        .parallelism()
+        .forEach(locations, location -> environment.store().deleteObjects(List.of(location)));
+    TableMetadata metadata = Table.at(environment, table).loadHead().metadata();
+    try (PlainDuckDb database = new PlainDuckDb()) {
+      Path path = database.getDirectory().resolve("checksum.parquet");
+      downloadFile(
+          Location.parse(
+              SnapshotFiles.mapDataFiles(
+                      environment, metadata, metadata.currentSnapshot(), DataFile::location)
+                  .get(0)),
+          path);
+      return Checksum.parse(database.queryRows(formatScan(path)).get(0));
+    }
   }
 
   private void downloadFile(Location location, Path path) {
