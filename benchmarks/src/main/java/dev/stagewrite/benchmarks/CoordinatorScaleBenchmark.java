@@ -21,11 +21,14 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -76,6 +79,8 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
     Environment environment = Environment.of(store);
     Table table = Table.at(environment, SyntheticJob.LOCATION);
     QueryRequest request = QueryRequest.of("scale", SyntheticJob.LOCATION, "SELECT 1", Map.of());
+    JobDefinition query =
+        new QueryPlanner(environment, workerCount).defineJob(request, Optional.empty());
     Job job =
         requireNonNull(
             new JobOpener(table)
@@ -83,11 +88,16 @@ public final class CoordinatorScaleBenchmark implements Callable<Integer> {
                     request.jobId(),
                     request.toOptions(),
                     head ->
-                        JobDefinition.of(
+                        new JobDefinition(
                             WriteMode.OVERWRITE,
                             SchemaAssigner.assignDefinition(
                                 SyntheticJob.SCHEMA, List.of(), WriteMode.OVERWRITE, head),
-                            batchCount))
+                            false,
+                            true,
+                            0,
+                            query.producer(),
+                            Collections.nCopies(batchCount, Map.of()),
+                            query.attachments()))
                 .job());
     try (Coordinator coordinator =
         new Coordinator(
