@@ -8,7 +8,9 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +45,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final Dispatcher dispatcher;
   private final Speculator speculator;
   private final Preemptor preemptor;
+  private final Map<WorkerVersions, WorkerVersions> internedVersions = new HashMap<>();
   private long lastTickNanos;
   private boolean isStopped;
 
@@ -250,7 +253,10 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     long nowNanos = nanoClock.getAsLong();
     WorkerSession worker =
         new WorkerSession(
-            registration.name(), registration.slotCount(), registration.versions(), sender);
+            registration.name(),
+            registration.slotCount(),
+            internedVersions.computeIfAbsent(registration.versions(), versions -> versions),
+            sender);
     for (Assignment assignment : registration.uploading()) {
       Delivery delivery = new Delivery(assignment, worker, 1, nowNanos);
       delivery.hasStarted = true;

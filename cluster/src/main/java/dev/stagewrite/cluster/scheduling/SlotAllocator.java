@@ -1,8 +1,11 @@
 package dev.stagewrite.cluster.scheduling;
 
+import dev.stagewrite.cluster.messages.WorkerVersions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,8 +27,9 @@ final class SlotAllocator {
 
   static void allocateSlots(
       List<JobSchedule> jobs, Collection<WorkerSession> workers, long nowNanos) {
-    double slotCount = countSlots(workers, worker -> true);
-    jobs.forEach(job -> updateDemand(job, countSlots(workers, job::isCompatible), nowNanos));
+    Map<WorkerSession, Integer> slotCounts = countSlotsByVersions(workers);
+    double slotCount = sumSlots(slotCounts, worker -> true);
+    jobs.forEach(job -> updateDemand(job, sumSlots(slotCounts, job::isCompatible), nowNanos));
     Map<Integer, List<SlotShare>> sharesByPriority = new TreeMap<>(Comparator.reverseOrder());
     jobs.forEach(
         job ->
@@ -54,13 +58,28 @@ final class SlotAllocator {
     }
   }
 
-  private static int countSlots(
-      Collection<WorkerSession> workers, Predicate<WorkerSession> filter) {
-    int count = 0;
+  /** Groups the available slots under one worker for each interned instance of versions. */
+  private static Map<WorkerSession, Integer> countSlotsByVersions(
+      Collection<WorkerSession> workers) {
+    IdentityHashMap<WorkerVersions, WorkerSession> representatives = new IdentityHashMap<>();
+    Map<WorkerSession, Integer> slotCounts = new HashMap<>();
     for (WorkerSession worker : workers) {
-      count += worker.isAvailable() && filter.test(worker) ? worker.slotCount : 0;
+      if (worker.isAvailable()) {
+        slotCounts.merge(
+            representatives.computeIfAbsent(worker.versions, versions -> worker),
+            worker.slotCount,
+            Integer::sum);
+      }
     }
-    return count;
+    return slotCounts;
+  }
+
+  private static int sumSlots(
+      Map<WorkerSession, Integer> slotCounts, Predicate<WorkerSession> filter) {
+    return slotCounts.entrySet().stream()
+        .filter(group -> filter.test(group.getKey()))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
   }
 
   private static void updateDemand(JobSchedule job, int usableSlotCount, long nowNanos) {
