@@ -2,7 +2,6 @@ package dev.stagewrite.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -43,8 +42,8 @@ final class FailureReporter
     if (System.getenv("STAGEWRITE_STACK_TRACE") != null) {
       failure.printStackTrace(command.getErr());
     }
-    if (command.getMixins().values().stream()
-        .anyMatch(mixin -> mixin instanceof OutputOption output && output.isJson())) {
+    CommandLine.Model.OptionSpec output = command.getCommandSpec().findOption("--output");
+    if (output != null && output.stringValues().stream().anyMatch("json"::equalsIgnoreCase)) {
       return printJson(
           StagewriteException.getCodeOf(failure), StagewriteException.describeFailure(failure));
     }

@@ -137,14 +137,6 @@ public record JobDefinition(
     return stages.stream().flatMap(stage -> stage.batchInputs().stream()).toList();
   }
 
-  /** Returns the number of batch descriptions in the stages that are not published. */
-  public int intermediateBatchCount() {
-    return stages.stream()
-        .filter(stage -> !stage.isPublished())
-        .mapToInt(stage -> stage.batchInputs().size())
-        .sum();
-  }
-
   private static List<StageDefinition> defineStages(List<?> inputs, int intermediateCount) {
     return intermediateCount == 0
         ? List.of(StageDefinition.ofFixed(inputs, List.of(), true))
