@@ -9,11 +9,11 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.List;
 

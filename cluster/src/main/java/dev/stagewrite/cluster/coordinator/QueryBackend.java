@@ -5,7 +5,6 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryJobOpener;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.CheckRunner;
@@ -14,6 +13,7 @@ import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.PlanningEngineCache;
 import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.query.planner.QueryJobOpener;
 import dev.stagewrite.query.planner.QueryPlanner;
 import java.util.Map;
 

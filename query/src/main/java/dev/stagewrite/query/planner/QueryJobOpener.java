@@ -1,10 +1,11 @@
-package dev.stagewrite.query;
+package dev.stagewrite.query.planner;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.input.InputInventory;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.util.ArrayList;
