@@ -30,12 +30,16 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
 
   /** Returns batches that each write about one file, unless the user chose a batch size. */
   List<BatchDescription> combineForFileSize(long fileSizeBytes) {
-    return combineBatches(chooseBatchBytes(fileSizeBytes));
+    double goalBytes = chooseBatchBytes(fileSizeBytes);
+    // If the other batches write half a file, the small ones at the job's ends are combined too.
+    return goalBytes >= estimateInputBytes(fileSizeBytes / 2)
+        ? combineBatches(goalBytes)
+        : enlargeBatches(goalBytes);
   }
 
   /** Returns batches that are few enough for each consumer to read from all of them. */
   List<BatchDescription> combineForExchange() {
-    return combineBatches(
+    return enlargeBatches(
         Math.max(
             (double) sumInputBytes() / MAXIMUM_PRODUCER_COUNT,
             chooseBatchBytes(
@@ -68,15 +72,13 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
     return batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum();
   }
 
+  private List<BatchDescription> enlargeBatches(double goalBytes) {
+    return batches.stream().allMatch(batch -> 1.5 * batch.sumSizeBytes() <= goalBytes)
+        ? combineBatches(goalBytes)
+        : batches;
+  }
+
   private List<BatchDescription> combineBatches(double goalBytes) {
-    if (goalBytes
-        < 1.5
-            * batches.stream()
-                .mapToLong(BatchDescription::sumSizeBytes)
-                .max()
-                .orElse(Long.MAX_VALUE)) {
-      return batches;
-    }
     List<BatchDescription> combined = new ArrayList<>();
     int start = 0;
     long sizeBytes = 0;
