@@ -69,3 +69,19 @@ by other changes.
 | The command | 0.84, 0.95, 0.82 s | 0.54, 0.57, 0.55 s |
 
 The target of 0.5 s was missed under this load.
+
+## The first job on new processes
+
+The reference job on 2 GB, 3 s after `cluster start`, in three alternating series on 8 cores. Its fourth run takes 3.5 to 4.9 s.
+
+| | First run |
+|---|---|
+| JDK 17, class data archive | 7.0, 7.7, 7.3 s |
+| The same, with engines started and one query planned at start-up, and an exchange in the training run | 7.9, 7.0, 5.7 s |
+| JDK 25, class data archive | 8.2, 8.5, 6.6 s |
+| JDK 25, those changes and an AOT cache | 7.1, 6.4, 5.3 s |
+
+The last row is faster than the third in each series. The warm-up alone is within the noise. Either way the first job still takes
+1 to 4 s longer than the fourth.
+
+The cache's key held inode numbers, which an image does not keep. It now holds sizes and times, so `--prepare` can run at build time.
