@@ -29,6 +29,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>examples/airflow/*.py</include>
         <include>examples/java-api/pom.xml</include>
         <include>examples/java-api/src/**</include>
       </includes>

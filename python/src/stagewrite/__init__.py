@@ -1,0 +1,62 @@
+"""Runs Stagewrite jobs through the HTTP API of a cluster's coordinators."""
+
+from stagewrite.client import Client
+from stagewrite.errors import (
+    AuthenticationError,
+    ConflictError,
+    CorruptDataError,
+    DataError,
+    FragmentsMissingError,
+    InvalidInputError,
+    JobAbortedError,
+    ObjectChangedError,
+    OutcomeUnknownError,
+    StagewriteError,
+    StoreUnavailableError,
+    UnsupportedFormatError,
+    VerificationMismatchError,
+)
+from stagewrite.query import Query, WriteMode
+from stagewrite.responses import (
+    BatchProfile,
+    BatchTimes,
+    CommitResult,
+    Failure,
+    JobKey,
+    JobProfile,
+    JobProgress,
+    Phase,
+    StageProfile,
+    StageProgress,
+    TableVersion,
+)
+
+__all__ = [
+    "AuthenticationError",
+    "BatchProfile",
+    "BatchTimes",
+    "Client",
+    "CommitResult",
+    "ConflictError",
+    "CorruptDataError",
+    "DataError",
+    "Failure",
+    "FragmentsMissingError",
+    "InvalidInputError",
+    "JobAbortedError",
+    "JobKey",
+    "JobProfile",
+    "JobProgress",
+    "ObjectChangedError",
+    "OutcomeUnknownError",
+    "Phase",
+    "Query",
+    "StageProfile",
+    "StageProgress",
+    "StagewriteError",
+    "StoreUnavailableError",
+    "TableVersion",
+    "UnsupportedFormatError",
+    "VerificationMismatchError",
+    "WriteMode",
+]

@@ -1,0 +1,149 @@
+"""The operator for Apache Airflow 3."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from airflow.exceptions import AirflowFailException
+from airflow.sdk import BaseHook, BaseOperator, Context
+from pydantic import ValidationError
+
+from stagewrite import scheduling
+from stagewrite.client import Client
+from stagewrite.errors import StagewriteError
+from stagewrite.query import Query, WriteMode
+
+
+class StagewriteOperator(BaseOperator):
+    """Publishes a query as one table version, and returns its `CommitResult` as a dict.
+
+    A retry attaches to the job of the previous try, or reports its outcome. A cleared
+    task aborts that job if it is unfinished, and starts another on the current inputs.
+
+    The arguments from `table` to `checks` are those of `Query`.
+
+    Args:
+        options: Any other arguments of `Query`.
+        republish_on_clear: Whether a cleared task publishes again after a commit. The
+            default is true unless the query appends, or reads its own table.
+        conn_id: A connection with the token as its password, and `coordinators` and
+            optionally `tls_ca` in its extra. The default is to use the environment
+            variables of `Client`.
+    """
+
+    template_fields: Sequence[str] = (
+        "table",
+        "sql",
+        "inputs",
+        "where",
+        "parameters",
+        "checks",
+        "options",
+    )
+    template_ext: Sequence[str] = (".sql",)
+
+    def __init__(
+        self,
+        *,
+        table: str,
+        sql: str = "",
+        inputs: Mapping[str, str | Sequence[str]] | None = None,
+        mode: WriteMode = "overwrite",
+        where: str | None = None,
+        parameters: Mapping[str, str] | None = None,
+        checks: Sequence[str] | None = None,
+        options: Mapping[str, Any] | None = None,
+        republish_on_clear: bool | None = None,
+        conn_id: str | None = None,
+        **kwargs: Any,
+    ) -> None:
+        super().__init__(**kwargs)
+        self.table = table
+        self.sql = sql
+        self.inputs = inputs
+        self.mode = mode
+        self.where = where
+        self.parameters = parameters
+        self.checks = checks
+        self.options = options
+        self.republish_on_clear = republish_on_clear
+        self.conn_id = conn_id
+
+    def execute(self, context: Context) -> dict[str, Any]:
+        """Run the job. An error that is not retryable skips the remaining retries."""
+        query = self._create_query()
+        should_republish = self.republish_on_clear
+        if should_republish is None:
+            should_republish = scheduling.is_idempotent(query)
+        publish_query = (
+            scheduling.publish_generation
+            if should_republish
+            else scheduling.publish_once
+        )
+        try:
+            progress = publish_query(
+                self._create_client(), query, self._describe_attempt(context)
+            )
+        except StagewriteError as error:
+            if error.is_retryable:
+                raise
+            raise AirflowFailException(f"{error.code}: {error}") from error
+        if progress.result is None or progress.phase != "COMMITTED":
+            raise AirflowFailException(
+                f"Job {progress.key.job_id!r} is {progress.phase}. "
+                "Clear this task to publish it again"
+            )
+        if progress.is_already_committed:
+            self.log.warning(
+                "This try wrote nothing: job %s had already published version %d",
+                progress.key.job_id,
+                progress.result.version,
+            )
+        return {
+            **progress.result.model_dump(),
+            "is_already_committed": progress.is_already_committed,
+        }
+
+    def on_kill(self) -> None:
+        """Leave the job running, so that a retry loses none of its work."""
+        self.log.warning(
+            "The job continues on the cluster, and a retry attaches to it. "
+            "To end it, run 'stagewrite job abort' with the table and job id above"
+        )
+
+    def _create_query(self) -> Query:
+        try:
+            return Query(
+                table=self.table,
+                sql=self.sql,
+                inputs=self.inputs or {},
+                mode=self.mode,
+                where=self.where,
+                parameters=self.parameters,
+                checks=self.checks,
+                **(self.options or {}),
+            )
+        except ValidationError as error:
+            raise AirflowFailException(str(error)) from error
+
+    def _create_client(self) -> Client:
+        if self.conn_id is None:
+            return Client()
+        connection = BaseHook.get_connection(self.conn_id)
+        return Client(
+            connection.extra_dejson.get("coordinators", ""),
+            connection.password or "",
+            tls_ca=connection.extra_dejson.get("tls_ca"),
+        )
+
+    def _describe_attempt(self, context: Context) -> scheduling.TaskAttempt:
+        instance = context["ti"]
+        task_key = [instance.dag_id, instance.task_id, instance.run_id]
+        if instance.map_index is not None and instance.map_index >= 0:
+            task_key.append(str(instance.map_index))
+        # max_tries starts as retries. Only a clear changes it, to try_number + retries.
+        cleared_try_number = instance.max_tries - (self.retries or 0)
+        return scheduling.TaskAttempt(
+            task_key,
+            generation=instance.max_tries,
+            is_first_after_clear=0 < cleared_try_number == instance.try_number - 1,
+        )

@@ -1,0 +1,176 @@
+"""The client of a cluster's HTTP API."""
+
+import logging
+import os
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import closing
+from datetime import timedelta
+
+from stagewrite._progress import ProgressReporter
+from stagewrite._transport import Transport
+from stagewrite.errors import create_error
+from stagewrite.query import Query
+from stagewrite.responses import JobProfile, JobProgress, TableHistory, TableVersion
+
+_LOGGER = logging.getLogger("stagewrite")
+
+
+class Client:
+    """Calls the active coordinator, and finds its successor after a failure.
+
+    Thread-safe. Every method is safe to repeat, and raises a `StagewriteError`.
+
+    Args:
+        coordinators: URLs, as a sequence or separated by commas.
+            The default is `STAGEWRITE_COORDINATORS`.
+        token: The default is `STAGEWRITE_TOKEN`.
+        tls_ca: A PEM file of trusted certificates. The default is
+            `STAGEWRITE_TLS_CA`, or else the system's certificates.
+        failover_timeout: How long a request is retried while no coordinator is
+            active. It is at most 10 s until any coordinator has answered.
+    """
+
+    def __init__(
+        self,
+        coordinators: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        tls_ca: str | os.PathLike[str] | None = None,
+        failover_timeout: timedelta = timedelta(minutes=15),
+    ) -> None:
+        if coordinators is None:
+            coordinators = os.environ.get("STAGEWRITE_COORDINATORS", "")
+        self._transport = Transport(
+            coordinators.split(",") if isinstance(coordinators, str) else coordinators,
+            os.environ.get("STAGEWRITE_TOKEN", "") if token is None else token,
+            os.fspath(tls_ca or os.environ.get("STAGEWRITE_TLS_CA", "")) or None,
+            failover_timeout,
+        )
+        self._unfinished_submissions: dict[tuple[str, str], Mapping[str, object]] = {}
+
+    def run_job(
+        self,
+        query: Query,
+        job_id: str,
+        *,
+        should_commit: bool = True,
+        should_restart: bool = False,
+        show_progress: bool | None = None,
+        on_progress: Callable[[JobProgress], object] | None = None,
+    ) -> JobProgress:
+        """Submit a job and follow it, as `submit_job` and `follow_job` do."""
+        progress = self.submit_job(
+            query, job_id, should_commit=should_commit, should_restart=should_restart
+        )
+        return self._await_end(query.table, progress, show_progress, on_progress)
+
+    def submit_job(
+        self,
+        query: Query,
+        job_id: str,
+        *,
+        should_commit: bool = True,
+        should_restart: bool = False,
+    ) -> JobProgress:
+        """Open, resume or attach to a job, and return without waiting for its end.
+
+        Raises the job's error if it has already failed.
+
+        Args:
+            job_id: Names one logical write for ever. It is published at most once.
+            should_commit: False stages every batch, and leaves the job open.
+            should_restart: Whether an open job is planned again on the current inputs.
+        """
+        submission = {
+            **query.to_submission(job_id),
+            "shouldCommit": should_commit,
+            "shouldRestart": should_restart,
+        }
+        progress = self._call_job_operation("submit", submission, job_id)
+        if not progress.has_ended:
+            self._unfinished_submissions[query.table, job_id] = submission
+        return _check_success(progress)
+
+    def follow_job(
+        self,
+        table: str,
+        job_id: str,
+        *,
+        show_progress: bool | None = None,
+        on_progress: Callable[[JobProgress], object] | None = None,
+    ) -> JobProgress:
+        """Wait until a job ends, and return its final progress or raise its error.
+
+        Args:
+            show_progress: Whether to draw a progress bar on standard error.
+                The default is to draw it on a terminal or in a notebook.
+            on_progress: Receives each progress, about four times a second.
+        """
+        progress = self.get_progress(table, job_id)
+        return self._await_end(table, progress, show_progress, on_progress)
+
+    def get_progress(self, table: str, job_id: str) -> JobProgress:
+        """Return a job's progress, after waiting up to 250 ms for the job to end.
+
+        A job of this client that a failover has lost is submitted again.
+        """
+        key = {"table": table, "jobId": job_id}
+        progress = self._call_job_operation("progress", key, job_id)
+        submission = self._unfinished_submissions.get((table, job_id))
+        if progress.phase == "NOT_RUNNING" and submission is not None:
+            progress = self._call_job_operation("submit", submission, job_id)
+        if progress.has_ended:
+            self._unfinished_submissions.pop((table, job_id), None)
+        return progress
+
+    def abort_job(self, table: str, job_id: str) -> JobProgress:
+        """Abort a job, and return its outcome: it has a `result` if it had committed."""
+        self._unfinished_submissions.pop((table, job_id), None)
+        key = {"table": table, "jobId": job_id}
+        return self._call_job_operation("abort", key, job_id)
+
+    def get_profile(self, table: str, job_id: str) -> JobProfile:
+        """Return the profile of a running or stopped job."""
+        key = {"table": table, "jobId": job_id}
+        return self._transport.call_operation("profile", key, JobProfile)
+
+    def get_history(self, table: str) -> list[TableVersion]:
+        """Return a table's retained versions, newest first; none if it is missing."""
+        request = {"table": table}
+        return self._transport.call_operation("history", request, TableHistory).versions
+
+    def _call_job_operation(
+        self, operation: str, request: Mapping[str, object], job_id: str
+    ) -> JobProgress:
+        return self._transport.call_operation(operation, request, JobProgress, job_id)
+
+    def _await_end(
+        self,
+        table: str,
+        progress: JobProgress,
+        show_progress: bool | None,
+        on_progress: Callable[[JobProgress], object] | None,
+    ) -> JobProgress:
+        job_id = progress.key.job_id
+        try:
+            with closing(ProgressReporter(job_id, show_progress)) as reporter:
+                while True:
+                    reporter.report_progress(progress)
+                    if on_progress is not None:
+                        on_progress(progress)
+                    if progress.has_ended:
+                        return _check_success(progress)
+                    progress = self.get_progress(table, job_id)
+        except KeyboardInterrupt:
+            _LOGGER.warning(
+                "The job continues on the cluster. To end it, call abort_job(%r, %r)",
+                table,
+                job_id,
+            )
+            raise
+
+
+def _check_success(progress: JobProgress) -> JobProgress:
+    if progress.failure is not None:
+        raise create_error(progress.failure.code, progress.failure.message)
+    return progress

@@ -1,0 +1,155 @@
+"""The responses of the HTTP API. Properties that a later release adds are ignored."""
+
+from typing import Literal
+
+from pydantic import BaseModel, ConfigDict
+from pydantic.alias_generators import to_camel
+
+Phase = Literal[
+    "PLANNING",
+    "RUNNING",
+    "COMMITTING",
+    "COMMITTED",
+    "ROLLED_BACK",
+    "STAGED",
+    "FAILED",
+    "NOT_RUNNING",
+]
+
+
+class _Response(BaseModel):
+    model_config = ConfigDict(
+        frozen=True, alias_generator=to_camel, populate_by_name=True
+    )
+
+
+class Failure(_Response):
+    """Why a job or a request failed."""
+
+    code: str
+    message: str
+
+
+class JobKey(_Response):
+    """Identifies a job across tables."""
+
+    table: str
+    job_id: str
+
+
+class CommitResult(_Response):
+    """A published version, and the rows and files that its job added."""
+
+    job_id: str
+    version: int
+    row_count: int
+    file_count: int
+    size_bytes: int
+    removed_row_count: int | None = None
+
+
+class StageProgress(_Response):
+    """One query stage. `batch_count` is None until it is decided."""
+
+    stage_index: int
+    description: str
+    dependencies: list[int]
+    status: str
+    batch_count: int | None = None
+    staged_batch_count: int
+
+
+class JobProgress(_Response):
+    """A job as its coordinator sees it. `result` is present once it has committed."""
+
+    key: JobKey
+    phase: Phase
+    batch_count: int
+    staged_batch_count: int
+    replay_count: int
+    row_count: int
+    file_count: int
+    size_bytes: int
+    stages: list[StageProgress]
+    warnings: list[str]
+    is_already_committed: bool
+    result: CommitResult | None = None
+    failure: Failure | None = None
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether the coordinator has stopped working on the job."""
+        return self.phase not in ("PLANNING", "RUNNING", "COMMITTING")
+
+
+class BatchProfile(_Response):
+    """The attempt that staged a batch, or one that is still running."""
+
+    batch_index: int
+    stage_index: int
+    worker_name: str
+    phase: str
+    start_millis: int
+    duration_millis: int
+    input_size_bytes: int
+    spilled_bytes: int
+    input: str | None = None
+
+
+class BatchTimes(_Response):
+    """Where the measured batches of a stage spent their time, in total."""
+
+    fetch_millis: int
+    wait_millis: int
+    compute_millis: int
+    upload_millis: int
+
+
+class StageProfile(StageProgress):
+    """The measurements of one query stage."""
+
+    measured_batch_count: int
+    start_millis: int
+    duration_millis: int
+    input_size_bytes: int
+    row_count: int
+    output_size_bytes: int
+    spilled_bytes: int
+    retry_count: int
+    batch_times: BatchTimes
+    slowest_batches: list[BatchProfile]
+
+
+class JobProfile(_Response):
+    """The outcome and the measurements of a job's latest run."""
+
+    key: JobKey
+    phase: Phase
+    result: CommitResult | None = None
+    failure: Failure | None = None
+    sql: str
+    bottleneck: str
+    submitted_at_millis: int
+    duration_millis: int
+    planning_millis: int
+    commit_millis: int
+    stages: list[StageProfile]
+    timeline: list[BatchProfile]
+
+
+class TableVersion(_Response):
+    """One retained version. The counts are those of the whole table."""
+
+    version: int
+    is_current: bool
+    job_id: str | None = None
+    time_millis: int
+    operation: str
+    row_count: int | None = None
+    file_count: int | None = None
+
+
+class TableHistory(_Response):
+    """The retained versions of a table, newest first."""
+
+    versions: list[TableVersion]

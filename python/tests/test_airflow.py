@@ -1,0 +1,219 @@
+"""The operator under Airflow's scheduler and API server. bin/test-airflow runs it."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+import urllib3
+
+from local_cluster import BASE_VARIABLES, PROJECT_DIRECTORY, run_program, wait_until
+
+CRASHING_DAG = """
+import os, signal
+from airflow.sdk import DAG
+from stagewrite.airflow import StagewriteOperator
+
+class CrashingOperator(StagewriteOperator):
+    def execute(self, context):
+        result = super().execute(context)
+        if context["ti"].try_number == 1:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
+
+with DAG("crashing", default_args={"retries": 1, "retry_delay": 0}):
+    for mode in ("append", "overwrite"):
+        CrashingOperator(task_id=mode, conn_id="stagewrite", mode=mode, sql="rows.sql",
+                         table="{{ var.value.warehouse }}/" + mode)
+"""
+
+
+class Airflow:
+    """A client of Airflow's REST API."""
+
+    def __init__(self, url, home_directory):
+        self.url = url
+        self.home_directory = home_directory
+        retries = urllib3.Retry(total=240, backoff_factor=0.5, backoff_max=0.5)
+        response = urllib3.request(
+            "GET", f"{url}/auth/token", retries=retries, timeout=60
+        )
+        self.headers = {"Authorization": f"Bearer {response.json()['access_token']}"}
+
+    def call_api(self, method, path, **body):
+        response = urllib3.request(
+            method,
+            f"{self.url}/api/v2/{path}",
+            json=body or None,
+            headers=self.headers,
+            timeout=60,
+        )
+        assert response.status < 300, response.data
+        return response.json()
+
+
+class DagRun:
+    """A manual run for the day `run_id`."""
+
+    def __init__(self, airflow, dag_id, run_id, warehouse_directory):
+        self.airflow, self.dag_id, self.run_id = airflow, dag_id, run_id
+        self.path = f"dags/{dag_id}/dagRuns/{run_id}"
+        airflow.call_api(
+            "PATCH",
+            "variables/warehouse",
+            key="warehouse",
+            value=f"file://{warehouse_directory}",
+        )
+        airflow.call_api(
+            "POST",
+            f"dags/{dag_id}/dagRuns",
+            dag_run_id=run_id,
+            logical_date=f"{run_id}T00:00:00Z",
+        )
+
+    def await_tasks(self):
+        """Return the final state and try number of each task."""
+        wait_until(
+            lambda: (
+                self.airflow.call_api("GET", self.path)["state"]
+                in ("success", "failed")
+            )
+        )
+        response = self.airflow.call_api("GET", f"{self.path}/taskInstances")
+        return {
+            task["task_id"]: (task["state"], task["try_number"])
+            for task in response["task_instances"]
+        }
+
+    def clear_tasks(self):
+        self.airflow.call_api("POST", f"{self.path}/clear", dry_run=False)
+
+    def get_result(self, task_id):
+        path = f"{self.path}/taskInstances/{task_id}/xcomEntries/return_value"
+        return self.airflow.call_api("GET", path)["value"]
+
+    def read_log(self, task_id, try_number):
+        file = self.airflow.home_directory / (
+            f"logs/dag_id={self.dag_id}/run_id={self.run_id}"
+            f"/task_id={task_id}/attempt={try_number}.log"
+        )
+        return file.read_text() if file.exists() else ""
+
+
+@contextmanager
+def run_component(arguments, variables, log_file):
+    with log_file.open("w") as log:
+        process = subprocess.Popen(
+            ["airflow", *arguments],
+            env=variables,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+    try:
+        yield
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+@pytest.fixture(scope="module")
+def airflow(cluster, tmp_path_factory):
+    home_directory = tmp_path_factory.mktemp("airflow")
+    shutil.copytree(PROJECT_DIRECTORY / "examples/airflow", home_directory / "dags")
+    (home_directory / "dags/crashing.py").write_text(CRASHING_DAG)
+    (home_directory / "dags/rows.sql").write_text("SELECT '{{ ds }}' AS day")
+    with socket.create_server(("127.0.0.1", 0)) as reserved_socket:
+        port = reserved_socket.getsockname()[1]
+    url = f"http://127.0.0.1:{port}"
+    connection = {
+        "conn_type": "generic",
+        "password": cluster.variables["STAGEWRITE_TOKEN"],
+        "extra": {"coordinators": cluster.variables["STAGEWRITE_COORDINATORS"]},
+    }
+    variables = BASE_VARIABLES | {
+        "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
+        "PYTHONPATH": str(PROJECT_DIRECTORY / "python/src"),
+        "AIRFLOW_HOME": str(home_directory),
+        "AIRFLOW_CONN_STAGEWRITE": json.dumps(connection),
+        "AIRFLOW__API__BASE_URL": url,
+        "AIRFLOW__CORE__EXECUTION_API_SERVER_URL": f"{url}/execution/",
+        "AIRFLOW__CORE__DAGS_ARE_PAUSED_AT_CREATION": "false",
+        "AIRFLOW__CORE__LOAD_EXAMPLES": "false",
+        "AIRFLOW__CORE__PARALLELISM": "2",
+        "AIRFLOW__CORE__SIMPLE_AUTH_MANAGER_ALL_ADMINS": "true",
+        "AIRFLOW__SCHEDULER__USE_JOB_SCHEDULE": "false",
+    }
+    for command in ("db migrate", "dags reserialize", "variables set warehouse unset"):
+        run_program("airflow", *command.split(), variables=variables)
+    with ExitStack() as stack:
+        for arguments in (
+            ["api-server", "--host=127.0.0.1", f"--port={port}"],
+            ["scheduler", "--skip-serve-logs"],
+        ):
+            log_file = home_directory / f"{arguments[0]}.log"
+            stack.enter_context(run_component(arguments, variables, log_file))
+        yield Airflow(url, home_directory)
+
+
+def write_shipments(warehouse_directory, day, rows):
+    file = warehouse_directory / f"incoming/{day}/shipments.csv"
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_text(f"shipment_id,customer,charge\n{rows}")
+
+
+def test_example_after_failed_check_and_clears(airflow, cluster, client, tmp_path):
+    write_shipments(tmp_path, "2025-01-07", "1,acme,10\n2,acme,-5\n")
+    run = DagRun(airflow, "nightly_invoices", "2025-01-07", tmp_path)
+    assert run.await_tasks()["append_shipments"] == ("failed", 1)
+    assert "VERIFICATION_MISMATCH" in run.read_log("append_shipments", 1)
+
+    write_shipments(tmp_path, "2025-01-07", "1,acme,10\n2,acme,5\n")
+    run.clear_tasks()
+    assert run.await_tasks() == {
+        "append_shipments": ("success", 2),
+        "rebuild_totals": ("success", 1),
+    }
+    run.clear_tasks()
+    assert run.await_tasks() == {
+        "append_shipments": ("success", 3),
+        "rebuild_totals": ("success", 2),
+    }
+
+    assert "This try wrote nothing" in run.read_log("append_shipments", 3)
+    assert len(client.get_history(f"file://{tmp_path}/ledger")) == 1
+    assert run.get_result("rebuild_totals")["version"] == 2
+    assert cluster.read_rows(
+        tmp_path / "totals", "SELECT customer, total::INTEGER FROM t"
+    ) == [["acme", 15]]
+
+
+def test_clear_replaces_running_job(airflow, cluster, tmp_path):
+    write_shipments(tmp_path, "2025-01-08", "1,acme,10\n")
+    with cluster.pause_worker():
+        run = DagRun(airflow, "nightly_invoices", "2025-01-08", tmp_path)
+        wait_until(lambda: "RUNNING, 0 rows" in run.read_log("append_shipments", 1))
+        write_shipments(tmp_path, "2025-01-08", "1,acme,200\n")
+        run.clear_tasks()
+        wait_until(lambda: "RUNNING, 0 rows" in run.read_log("append_shipments", 2))
+
+    assert run.await_tasks()["append_shipments"] == ("success", 2)
+    jobs = cluster.run_command("job", "list", "--table", tmp_path / "ledger")["jobs"]
+    assert sorted(job["status"] for job in jobs) == ["ABORTED", "COMMITTED"]
+    assert cluster.read_rows(tmp_path / "ledger", "SELECT charge FROM t") == [[200]]
+
+
+def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path):
+    run = DagRun(airflow, "crashing", "2025-01-09", tmp_path)
+
+    assert run.await_tasks() == {"append": ("success", 2), "overwrite": ("success", 2)}
+    for mode in ("append", "overwrite"):
+        assert run.get_result(mode)["is_already_committed"]
+        assert len(client.get_history(f"file://{tmp_path}/{mode}")) == 1
+        assert cluster.read_rows(tmp_path / mode) == [["2025-01-09"]]

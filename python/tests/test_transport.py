@@ -1,0 +1,163 @@
+"""Failover and connection errors, against servers with scripted responses."""
+
+import json
+import socket
+import ssl
+import sys
+import threading
+from datetime import timedelta
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+
+import stagewrite
+from local_cluster import run_program
+from stagewrite import Client, Query, _transport
+
+QUERY = Query(table="s3://warehouse/t", sql="SELECT 1")
+EMPTY_HISTORY = (200, {"versions": []})
+UNAVAILABLE = (503, {"code": "FAILURE", "message": "not active"})
+
+
+def create_progress(phase, **properties):
+    counts = ["batchCount", "stagedBatchCount", "replayCount", "rowCount", "fileCount"]
+    return 200, {
+        **dict.fromkeys([*counts, "sizeBytes", "propertyOfLaterRelease"], 0),
+        "key": {"table": QUERY.table, "jobId": "job"},
+        "phase": phase,
+        "stages": [],
+        "warnings": [],
+        "isAlreadyCommitted": False,
+        **properties,
+    }
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    """Sends the server's responses in order, and then repeats the last."""
+
+    def do_POST(self):
+        requests, responses = self.server.requests, self.server.responses
+        status, body = responses[min(len(requests), len(responses) - 1)]
+        requests.append(
+            (self.path, self.rfile.read(int(self.headers["Content-Length"])))
+        )
+        self.send_response_only(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+
+@pytest.fixture
+def start_server():
+    servers = []
+
+    def start_scripted_server(*responses, tls_context=None):
+        server = HTTPServer(("127.0.0.1", 0), ScriptedHandler)
+        server.requests, server.responses = [], responses
+        server.url = (
+            f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_port}"
+        )
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        servers.append(server)
+        return server
+
+    yield start_scripted_server
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def bound_socket():
+    """A socket that refuses connections until it listens."""
+    with socket.socket() as reserved_socket:
+        reserved_socket.bind(("127.0.0.1", 0))
+        yield reserved_socket
+
+
+def format_url(bound_socket):
+    return f"http://127.0.0.1:{bound_socket.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_remembers_coordinator_that_answered(
+    start_server, bound_socket, monkeypatch, is_paused
+):
+    monkeypatch.setattr(_transport, "_INITIAL_REQUEST_TIMEOUT_SECONDS", 1.0)
+    if is_paused:
+        bound_socket.listen()
+    standby, active = start_server(UNAVAILABLE), start_server(EMPTY_HISTORY)
+    client = Client(f"{format_url(bound_socket)}, {standby.url},{active.url}/", "token")
+
+    assert client.get_history(QUERY.table) == client.get_history(QUERY.table) == []
+    assert (len(standby.requests), len(active.requests)) == (1, 2)
+
+
+def test_submits_job_again_that_failover_lost(start_server, caplog):
+    server = start_server(
+        create_progress("PLANNING"),
+        UNAVAILABLE,
+        create_progress(
+            "NOT_RUNNING", failure={"code": "INVALID_INPUT", "message": ""}
+        ),
+        create_progress("RUNNING", warnings=["a file was added"]),
+        create_progress("COMMITTED", warnings=["a file was added"]),
+    )
+    client = Client(server.url, "token")
+    client.submit_job(QUERY, "job")
+
+    assert client.follow_job(QUERY.table, "job").phase == "COMMITTED"
+    assert server.requests[3] == server.requests[0]
+    assert caplog.text.count("a file was added") == 1
+
+
+def test_reports_unknown_outcome_after_failover_timeout(start_server):
+    server = start_server(create_progress("RUNNING"), UNAVAILABLE)
+    client = Client(server.url, "token", failover_timeout=timedelta(seconds=0.2))
+    with pytest.raises(stagewrite.OutcomeUnknownError, match=r"not active.*'job'"):
+        client.run_job(QUERY, "job")
+
+
+@pytest.mark.parametrize("status", [200, 404])
+def test_names_server_that_is_no_coordinator(start_server, status):
+    server = start_server((status, "another service"))
+    with pytest.raises(stagewrite.StagewriteError, match=f"{server.url}.*coordinator"):
+        Client(server.url, "token").get_history(QUERY.table)
+
+
+def test_verifies_certificate(start_server, tmp_path, monkeypatch):
+    monkeypatch.delenv("STAGEWRITE_TLS_CA", raising=False)
+    arguments = (
+        "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem "
+        "-subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    )
+    bundled_openssl = Path(sys.executable).with_name("openssl")
+    openssl = bundled_openssl if bundled_openssl.exists() else "openssl"
+    run_program(openssl, *arguments.split(), directory=tmp_path)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    server = start_server(EMPTY_HISTORY, tls_context=tls_context)
+
+    with pytest.raises(stagewrite.InvalidInputError, match="STAGEWRITE_TLS_CA"):
+        Client(server.url, "token").get_history(QUERY.table)
+    assert server.requests == []
+    client = Client(server.url, "token", tls_ca=tmp_path / "certificate.pem")
+    assert client.get_history(QUERY.table) == []
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_text"),
+    [
+        ({"coordinators": ""}, "STAGEWRITE_COORDINATORS"),
+        ({"coordinators": "first:8100"}, "'first:8100'; expected a URL"),
+        ({"token": "secret\n"}, "STAGEWRITE_TOKEN"),
+        ({"tls_ca": "missing.pem"}, "missing.pem"),
+    ],
+)
+def test_refuses_invalid_setting(bound_socket, settings, expected_text):
+    valid_settings = {"coordinators": format_url(bound_socket), "token": "secret"}
+    with pytest.raises(stagewrite.InvalidInputError, match=expected_text) as raised:
+        Client(**(valid_settings | settings))
+    assert "secret" not in str(raised.value)
