@@ -234,20 +234,19 @@ final class DeletedRows {
 
   /** Marks the rows that {@code sql} returns as a file index and a row index. */
   private void markRows(String sql) {
-    fetcher
-        .getDeleteEngines()
-        .useEngine(
-            engine ->
-                engine.query(
-                    "SELECT file_index, list(row_index::INTEGER) FROM ("
-                        + sql
-                        + ") AS deleted(file_index, row_index) GROUP BY file_index",
-                    row -> {
-                      BitSet bitmap = bitmaps.get(row.getInt(1));
-                      for (Object rowIndex : (Object[]) row.getArray(2).getArray()) {
-                        bitmap.set((Integer) rowIndex);
-                      }
-                      return bitmap;
-                    }));
+    DeleteEnginePool.useEngine(
+        fetcher.getScratchRoot(),
+        engine ->
+            engine.query(
+                "SELECT file_index, list(row_index::INTEGER) FROM ("
+                    + sql
+                    + ") AS deleted(file_index, row_index) GROUP BY file_index",
+                row -> {
+                  BitSet bitmap = bitmaps.get(row.getInt(1));
+                  for (Object rowIndex : (Object[]) row.getArray(2).getArray()) {
+                    bitmap.set((Integer) rowIndex);
+                  }
+                  return bitmap;
+                }));
   }
 }

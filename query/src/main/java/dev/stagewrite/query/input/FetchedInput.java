@@ -41,7 +41,6 @@ public final class FetchedInput implements AutoCloseable {
 
   FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
     this.fetcher = fetcher;
-    fetcher.getDeleteEngines().addReference();
     this.input = input;
     this.columnNames = columnNames;
     conversions =
@@ -207,9 +206,6 @@ public final class FetchedInput implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (!isClosed) {
-      fetcher.getDeleteEngines().removeReference();
-    }
     isClosed = true;
     files.forEach(ScratchFile::close);
     files.clear();

@@ -155,7 +155,7 @@ final class IcebergFilters {
         decodeInteger(file.lowerBounds(), column),
         decodeInteger(file.upperBounds(), column),
         nullCount == null || nullCount > 0,
-        true);
+        nullCount == null || nullCount < file.recordCount());
   }
 
   private static @Nullable BigDecimal decodeInteger(

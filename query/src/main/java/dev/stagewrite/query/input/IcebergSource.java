@@ -2,7 +2,6 @@ package dev.stagewrite.query.input;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -24,12 +23,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
@@ -82,6 +78,7 @@ public final class IcebergSource implements InputSource {
   private final List<Column> columns;
   private final FileIO fileIo;
   private final BucketIndex bucketIndex = new BucketIndex();
+  private final SnapshotManifests snapshotManifests;
   private final List<ManifestFile> manifests;
   private final @Nullable IcebergDeletes deletes;
 
@@ -136,92 +133,12 @@ public final class IcebergSource implements InputSource {
           "Table %s has columns whose names differ only in case", location);
     }
     fileIo = new StoreFileIo(environment.store());
-    List<ManifestFile> allManifests =
-        snapshot == null
-            ? List.of()
-            : snapshot.allManifests(fileIo).stream()
-                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
-                .sorted(Comparator.comparingLong(manifest -> getCommitMillis(metadata, manifest)))
-                .toList();
-    manifests =
-        allManifests.stream()
-            .filter(manifest -> manifest.content() == ManifestContent.DATA)
-            .toList();
-    List<ManifestFile> deleteManifests =
-        allManifests.stream()
-            .filter(manifest -> manifest.content() != ManifestContent.DATA)
-            .toList();
-    if (snapshot != null) {
-      checkFileCount(
-          String.valueOf(snapshot.manifestListLocation()),
-          countLiveFiles(manifests),
-          findTotal(SnapshotSummary.TOTAL_DATA_FILES_PROP));
-      checkFileCount(
-          String.valueOf(snapshot.manifestListLocation()),
-          countLiveFiles(deleteManifests),
-          findTotal(SnapshotSummary.TOTAL_DELETE_FILES_PROP));
-    }
-    environment.parallelism().forEach(deleteManifests, this::checkDeleteManifest);
+    snapshotManifests = new SnapshotManifests(environment, metadata, snapshot, fileIo);
+    manifests = snapshotManifests.getDataManifests();
     deletes =
-        snapshot == null || deleteManifests.isEmpty()
-            ? null
-            : new IcebergDeletes(metadata, snapshot, fileIo);
-  }
-
-  private void checkDeleteManifest(ManifestFile manifest) {
-    try (ManifestReader<DeleteFile> reader =
-        ManifestFiles.readDeleteManifest(manifest, fileIo, metadata.specsById())
-            .select(List.of("file_path"))) {
-      checkFileCount(
-          manifest.path(),
-          StreamSupport.stream(reader.spliterator(), false).count(),
-          countLiveFiles(List.of(manifest)));
-    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw createManifestException(manifest, e);
-    }
-  }
-
-  private static StagewriteException createManifestException(
-      ManifestFile manifest, Exception cause) {
-    return new StagewriteException(
-        ErrorCode.INVALID_INPUT,
-        "Cannot read manifest " + manifest.path() + ": " + cause.getMessage(),
-        cause);
-  }
-
-  /** Orders the appends of format version 1, which has no sequence numbers. */
-  private static long getCommitMillis(TableMetadata metadata, ManifestFile manifest) {
-    Snapshot origin =
-        manifest.snapshotId() == null ? null : metadata.snapshot(manifest.snapshotId());
-    return origin == null || manifest.sequenceNumber() > 0 ? 0 : origin.timestampMillis();
-  }
-
-  private @Nullable Long findTotal(String property) {
-    String total =
-        snapshot == null || snapshot.summary() == null ? null : snapshot.summary().get(property);
-    return total == null ? null : Long.valueOf(total);
-  }
-
-  /** Returns null if a manifest of format version 1 has no counts. */
-  private static @Nullable Long countLiveFiles(List<ManifestFile> manifests) {
-    return manifests.stream()
-            .anyMatch(
-                manifest ->
-                    manifest.addedFilesCount() == null || manifest.existingFilesCount() == null)
-        ? null
-        : Long.valueOf(
-            manifests.stream()
-                .mapToLong(manifest -> manifest.addedFilesCount() + manifest.existingFilesCount())
-                .sum());
-  }
-
-  /** Avro reads a truncated file as a shorter one, which would silently drop input. */
-  private static void checkFileCount(
-      String path, @Nullable Long fileCount, @Nullable Long expectedCount) {
-    if (fileCount != null && expectedCount != null && fileCount < expectedCount) {
-      throw StagewriteException.ofInvalidInput(
-          "%s is corrupt: it lists %d files; expected %d", path, fileCount, expectedCount);
-    }
+        snapshot != null && snapshotManifests.hasDeleteFiles()
+            ? new IcebergDeletes(metadata, snapshot, fileIo)
+            : null;
   }
 
   /** Returns the schema with which a snapshot is read. */
@@ -238,7 +155,7 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public long sumSizeBytes() {
-    Long total = findTotal(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
+    Long total = snapshotManifests.findTotal(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
     return total != null ? total : pinInput(List.of()).sumSizeBytes();
   }
 
@@ -336,14 +253,18 @@ public final class IcebergSource implements InputSource {
                   ManifestFiles.read(manifest, fileIo, metadata.specsById())
                       .select(
                           List.of(
-                              "file_path", "null_value_counts", "lower_bounds", "upper_bounds"))) {
+                              "file_path",
+                              "record_count",
+                              "null_value_counts",
+                              "lower_bounds",
+                              "upper_bounds"))) {
                 reader.forEach(
                     file ->
                         ranges.put(
                             parseLocation(file.location()),
                             IcebergFilters.getIntegerRange(file, field)));
               } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-                throw createManifestException(manifest, e);
+                throw SnapshotManifests.createManifestException(manifest, e);
               }
             });
     return ranges;
@@ -414,10 +335,10 @@ public final class IcebergSource implements InputSource {
                     null,
                     deletes == null ? null : deletes.findDeletes(file.location()))));
       }
-      checkFileCount(manifest.path(), fileCount, countLiveFiles(List.of(manifest)));
+      SnapshotManifests.checkFileCount(manifest, fileCount);
       return files;
     } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw createManifestException(manifest, e);
+      throw SnapshotManifests.createManifestException(manifest, e);
     }
   }
 

@@ -36,7 +36,6 @@ public final class InputFetcher {
 
   private final Environment environment;
   private final Path scratchRoot;
-  private final DeleteEnginePool deleteEngines;
   private final Function<String, Location> attachments;
 
   /**
@@ -50,7 +49,6 @@ public final class InputFetcher {
     this.environment = environment;
     this.scratchRoot = scratchRoot;
     this.attachments = attachments;
-    deleteEngines = new DeleteEnginePool(scratchRoot);
   }
 
   /** Creates a fetcher for inputs that are not CSV. */
@@ -65,10 +63,6 @@ public final class InputFetcher {
 
   Environment getEnvironment() {
     return environment;
-  }
-
-  DeleteEnginePool getDeleteEngines() {
-    return deleteEngines;
   }
 
   Path getScratchRoot() {

@@ -4,7 +4,6 @@ import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.planner.KeyStatistics.RowGroupKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -120,18 +119,18 @@ final class KeyRangePlanner {
             .toList();
     long readBytes = 0;
     for (RowGroupKeys rowGroup : rowGroups) {
-      BitSet batchIndexes = new BitSet();
-      batchIndexes.set(0, rowGroup.mayHaveNulls());
-      if (rowGroup.minimum() <= rowGroup.maximum()) {
-        batchIndexes.set(
-            findRange(boundaries, rowGroup.minimum()),
-            findRange(boundaries, rowGroup.maximum()) + 1);
+      boolean hasKeys = rowGroup.minimum() <= rowGroup.maximum();
+      int firstIndex = hasKeys ? findRange(boundaries, rowGroup.minimum()) : 1;
+      int lastIndex = hasKeys ? findRange(boundaries, rowGroup.maximum()) : 0;
+      List<RangeBatch> readers = new ArrayList<>(batches.subList(firstIndex, lastIndex + 1));
+      if (rowGroup.mayHaveNulls() && firstIndex > 0) {
+        readers.add(batches.get(0));
       }
-      readBytes += rowGroup.sizeBytes() * batchIndexes.cardinality();
+      readBytes += rowGroup.sizeBytes() * readers.size();
       if (readBytes >= totalBytes * MAXIMUM_READ_FACTOR) {
         return Optional.empty();
       }
-      batchIndexes.stream().forEach(index -> batches.get(index).rowGroups().add(rowGroup));
+      readers.forEach(batch -> batch.rowGroups().add(rowGroup));
     }
     return Optional.of(batches);
   }

@@ -62,12 +62,16 @@ final class KeyStatistics {
     Map<Location, ValueRange> ranges = scan.source().readIntegerRanges(column);
     List<RowGroupKeys> entries = new ArrayList<>();
     for (InputFile file : scan.input().files()) {
-      ValueRange range =
-          file.partitionValues().containsKey(column) ? null : ranges.get(file.location());
-      if (range == null
-          || !(range.lower() instanceof BigDecimal lower)
-          || !(range.upper() instanceof BigDecimal upper)
-          || lower.compareTo(upper) > 0) {
+      ValueRange range = ranges.get(file.location());
+      if (range == null || file.partitionValues().containsKey(column)) {
+        return Optional.empty();
+      }
+      long minimum =
+          range.lower() instanceof BigDecimal lower ? lower.longValueExact() : Long.MAX_VALUE;
+      long maximum =
+          range.upper() instanceof BigDecimal upper ? upper.longValueExact() : Long.MIN_VALUE;
+      if (range.mayHaveValue()
+          && (range.lower() == null || range.upper() == null || minimum > maximum)) {
         return Optional.empty();
       }
       entries.add(
@@ -77,8 +81,8 @@ final class KeyStatistics {
               WHOLE_FILE,
               0,
               file.sizeBytes(),
-              lower.longValueExact(),
-              upper.longValueExact(),
+              minimum,
+              maximum,
               range.mayHaveNull()));
     }
     return Optional.of(entries);

@@ -276,11 +276,8 @@ final class ScanDivider {
       }
     }
     List<KeyStatistics.RowGroupKeys> rowGroups = new ArrayList<>();
-    for (KeyedScan keyed : scans) {
-      Optional<List<KeyStatistics.RowGroupKeys>> found =
-          keyed.scan().input().files().size() > MAXIMUM_FOOTER_COUNT
-              ? KeyStatistics.readFileBounds(keyed.scan(), keyed.column())
-              : readRowGroups(keyed, keyed.scan().input().files().size());
+    for (Optional<List<KeyStatistics.RowGroupKeys>> found :
+        environment.parallelism().map(scans, this::readAllBounds)) {
       if (found.isEmpty()) {
         return Optional.empty();
       }
@@ -300,6 +297,13 @@ final class ScanDivider {
                     ? KeyRangePlanner.splitTail(ranges, rowGroups, sizing.slotCount() / 2)
                     : ranges)
         .map(ranges -> ranges.stream().map(range -> describeRange(scans, range)).toList());
+  }
+
+  private Optional<List<KeyStatistics.RowGroupKeys>> readAllBounds(KeyedScan keyed) {
+    int fileCount = keyed.scan().input().files().size();
+    return fileCount > MAXIMUM_FOOTER_COUNT
+        ? KeyStatistics.readFileBounds(keyed.scan(), keyed.column())
+        : readRowGroups(keyed, fileCount);
   }
 
   private Optional<List<KeyStatistics.RowGroupKeys>> readRowGroups(

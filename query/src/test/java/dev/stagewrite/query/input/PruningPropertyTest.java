@@ -75,6 +75,17 @@ class PruningPropertyTest extends InputTestBase {
     }
     new Committer(job).commitJob();
     for (InputSource source : List.of(fixture.openInput("in"), fixture.openInput("table"))) {
+      PinnedInput input = source.pinInput(List.of());
+      Map<Location, ValueRange> ranges = source.readIntegerRanges("id");
+      for (InputFile file : input.files()) {
+        ValueRange range = ranges.get(file.location());
+        assertThat(
+                fixture.readRows(
+                    input.withFiles(List.of(file)),
+                    Set.of("id"),
+                    "SELECT min(id), max(id), false FROM t"))
+            .containsExactly(range.lower() + "|" + range.upper() + "|" + range.mayHaveNull());
+      }
       Random random = new Random(7);
       int prunedCount = 0;
       for (Column column : source.getColumns()) {

@@ -10,6 +10,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
@@ -223,6 +224,19 @@ class KeyLocalTest extends QueryTestBase {
           .as("batchSizeBytes=%d", batchSizeBytes)
           .isEqualTo("scan e by key ranges of k, aggregate");
     }
+  }
+
+  @Test
+  void keyRangesOfThousandsOfFilesFollowFileBounds() {
+    fixture.addInput(
+        "e", "SELECT nullif(range // 3 - 700, 5) AS k, range AS v FROM range(4200)", 2100);
+    QueryPlan plan =
+        fixture.runAndCompare(
+            fixture
+                .createRequest("SELECT k, median(v) AS m FROM e GROUP BY k")
+                .withBatchSizeBytes(100_000L),
+            1);
+    assertThat(plan.stages().get(0).description()).startsWith("scan e by key ranges of k");
   }
 
   @Test
