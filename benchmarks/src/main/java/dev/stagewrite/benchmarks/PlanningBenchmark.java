@@ -1,160 +1,161 @@
 package dev.stagewrite.benchmarks;
 
-import dev.stagewrite.benchmarks.protocol.SimulatedStore;
-import dev.stagewrite.benchmarks.suite.Dataset;
-import dev.stagewrite.benchmarks.suite.SuiteQuery;
-import dev.stagewrite.benchmarks.suite.SyntheticTable;
-import dev.stagewrite.core.storage.InterceptingObjectStore;
-import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
-import dev.stagewrite.core.storage.LocalObjectStore;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectInfo;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 
 /**
- * Times the dry run of each nightly query over synthetic tables, on a store with 20 ms of latency.
+ * Measures the fixed costs of a query job on a local directory: planning a small job, one tiny
+ * batch, and planning over 250,000 files.
  */
-@Command(
-    name = "planning",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
-    footer = "%nExample: bin/benchmark planning --files 250000")
-public final class PlanningBenchmark implements Callable<Integer> {
-  private static final Location ROOT = Location.parse("s3://warehouse");
-  private static final double TEMPLATE_SCALE = 0.2;
-  private static final int EVENT_FILES_PER_SHIPMENT_FILE = 6;
+public final class PlanningBenchmark {
+  private static final String SQL = "SELECT id, amount * 2 AS charge FROM events WHERE id % 3 > 0";
+  private static final int FILES_PER_BATCH = 1000;
+  private final Environment environment = Environment.fromVariables(Map.of());
+  private final Path directory;
 
-  @Option(names = "--data", description = "Where the suite benchmark keeps its generated inputs.")
-  private Path dataDirectory = Path.of(".cache/suites");
-
-  @Option(names = "--files", description = "Files of 160 MB in each table of events.")
-  private int fileCount = 250_000;
-
-  @Option(names = "--slots", description = "The slots of all workers.")
-  private int slotCount = 4800;
-
-  @Option(names = "--runs", description = "Runs of each query.")
-  private int runCount = 3;
-
-  @Option(names = "--queries", split = ",", description = "Names of nightly queries.")
-  private List<String> queryNames = List.of("nightly");
-
-  private final Map<String, SyntheticTable> tables = new HashMap<>();
-  private final SimulatedStore store = new SimulatedStore(false);
-
-  /** Runs the benchmark. */
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new PlanningBenchmark()).execute(arguments));
+  private PlanningBenchmark(Path directory) {
+    this.directory = directory;
   }
 
-  @Override
-  public Integer call() throws IOException {
-    Environment environment = Environment.of(new SyntheticStore());
-    Location templates = Location.of(dataDirectory.resolve("scale-" + TEMPLATE_SCALE));
-    Dataset.NIGHTLY.generateFiles(environment, templates, TEMPLATE_SCALE, 0, 1);
-    store.setLatency(Duration.ZERO);
-    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
-      for (String name : List.of("events", "current_events", "previous_events", "shipments")) {
-        try (Stream<Path> files = Files.list(templates.resolve("nightly/" + name).toPath())) {
-          SyntheticTable table =
-              new SyntheticTable(
-                  engine,
-                  files.max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow(),
-                  name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount);
-          tables.put(name, table);
-          table.commitTable(environment, ROOT.resolve("nightly/" + name));
-        }
-      }
-    }
-    store.setLatency(SimulatedStore.LATENCY);
-    SuiteQuery.selectQueries(queryNames)
-        .forEach(query -> measureQuery(environment, templates, query));
-    return 0;
-  }
-
-  private void measureQuery(Environment environment, Location templates, SuiteQuery query) {
-    Map<String, List<Location>> inputs = query.getInputs(ROOT);
-    inputs.keySet().retainAll(tables.keySet());
-    query.getInputs(templates).forEach(inputs::putIfAbsent);
-    QueryRequest request = QueryRequest.of("job", ROOT.resolve("result"), query.sql(), inputs);
-    for (int run = 0; run < runCount; run++) {
-      long firstRequestCount = store.getRequestCount();
-      long startNanos = System.nanoTime();
-      QueryExplanation plan = new QueryPlanner(environment, slotCount).explainQuery(request);
-      System.out.printf(
-          Locale.ROOT,
-          "%-24s %.2f s, %d requests, %d stages, %d known batches%n",
-          query.name(),
-          (System.nanoTime() - startNanos) / 1e9,
-          store.getRequestCount() - firstRequestCount,
-          plan.stages().size(),
-          plan.batchCount());
+  /** Takes the parent of its temporary directory as an optional argument. */
+  public static void main(String[] arguments) throws IOException {
+    Path directory =
+        Files.createTempDirectory(
+            arguments.length > 0 ? Path.of(arguments[0]) : ScratchDirectory.getDefaultRoot(),
+            "stagewrite-planning-");
+    try {
+      PlanningBenchmark benchmark = new PlanningBenchmark(directory);
+      benchmark.measureSmallJob();
+      benchmark.measureLargeInput();
+    } finally {
+      ScratchDirectory.deleteRecursively(directory);
     }
   }
 
-  /** Adds local files, and the data files of the synthetic tables, to the simulated store. */
-  private final class SyntheticStore extends InterceptingObjectStore {
-    private final ObjectStore localStore = new LocalObjectStore();
-
-    @Override
-    protected <T> T intercept(
-        Operation operation, Location location, Function<ObjectStore, T> request) {
-      return request.apply(location.isLocal() ? localStore : store);
+  private void measureSmallJob() {
+    Job source =
+        openJob(
+            QueryRequest.of(
+                "source",
+                locateTable("small"),
+                "SELECT id, id * 0.5 AS amount FROM range(1000) t(id)",
+                Map.of()));
+    try (BatchRunner runner = new BatchRunner(source, directory)) {
+      runner.runBatch(0, () -> {});
     }
-
-    private @Nullable SyntheticTable findTable(Location file) {
-      return file.isLocal() || !file.uri().endsWith(".parquet")
-          ? null
-          : tables.get(file.getKey().split("/", -1)[1]);
+    new Committer(source).commitJob();
+    printMedian(
+        "plan and open a 1,000-row job", 41, index -> openJob(createRequest("small", index)));
+    try (BatchRunner runner = new BatchRunner(openJob(createRequest("small", 0)), directory)) {
+      printMedian(
+          "fetch, compute and stage a 1,000-row batch",
+          3001,
+          index -> runner.runBatch(0, () -> {}));
     }
+  }
 
-    @Override
-    public Optional<ObjectInfo> headObject(Location location) {
-      return findTable(location) == null
-          ? super.headObject(location)
-          : Optional.of(SyntheticTable.describeFile(location));
-    }
+  private void measureLargeInput() {
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(1, "id", Types.LongType.get()),
+            Types.NestedField.optional(2, "amount", Types.LongType.get()));
+    Job source =
+        requireNonNull(
+            new JobOpener(Table.at(environment, locateTable("large")))
+                .openJob(
+                    "source",
+                    Map.of(),
+                    head ->
+                        JobDefinition.of(
+                            WriteMode.OVERWRITE,
+                            SchemaAssigner.assignDefinition(
+                                schema, List.of(), WriteMode.OVERWRITE, head),
+                            250))
+                .job());
+    // Planning reads only the manifests, so the files need no content.
+    environment
+        .parallelism()
+        .withLimit(8)
+        .forEachIndex(
+            250,
+            batchIndex -> {
+              Attempt attempt = source.startAttempt(batchIndex);
+              IntStream.range(0, FILES_PER_BATCH)
+                  .forEach(
+                      index ->
+                          attempt.writeFile(Payload.of(new byte[1]), FileMetrics.ofRowCount(1)));
+              attempt.stageFragment();
+            });
+    new Committer(source).commitJob();
+    printMedian(
+        "plan and open 250,000 batches over an Iceberg input",
+        5,
+        index -> openJob(createRequest("large", index).withBatchSizeBytes(0L)));
+    System.out.println(
+        "planned batches: "
+            + openJob(createRequest("large", 0).withBatchSizeBytes(0L)).getPlan().batchCount());
+  }
 
-    @Override
-    public void readRange(
-        Location location, @Nullable String etag, long offset, long length, RangeSink sink) {
-      SyntheticTable table = findTable(location);
-      if (table == null) {
-        super.readRange(location, etag, offset, length, sink);
-        return;
-      }
-      // This counts a request and adds its latency.
-      store.headObject(location);
-      try {
-        sink.write(offset, table.readTail(location, (int) length));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+  private QueryRequest createRequest(String inputName, int index) {
+    return QueryRequest.of(
+        inputName + index,
+        locateTable("output"),
+        SQL,
+        Map.of("events", List.of(locateTable(inputName))));
+  }
+
+  private Location locateTable(String name) {
+    return Location.parse(directory.resolve(name).toString());
+  }
+
+  private Job openJob(QueryRequest request) {
+    return requireNonNull(new QueryPlanner(environment).openJob(request).job());
+  }
+
+  private static void printMedian(String label, int runCount, IntConsumer action) {
+    double[] millis =
+        IntStream.range(0, runCount)
+            .mapToDouble(
+                index -> {
+                  long startNanos = System.nanoTime();
+                  action.accept(index);
+                  return (System.nanoTime() - startNanos) / 1e6;
+                })
+            .sorted()
+            .toArray();
+    System.out.printf(
+        Locale.ROOT,
+        "%s: median %.1f ms (%.1f to %.1f, %d runs)%n",
+        label,
+        millis[runCount / 2],
+        millis[0],
+        millis[runCount - 1],
+        runCount);
   }
 }

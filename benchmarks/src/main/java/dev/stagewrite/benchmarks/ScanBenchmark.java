@@ -1,5 +1,7 @@
 package dev.stagewrite.benchmarks;
 
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -7,10 +9,14 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.FetchedInput;
+import dev.stagewrite.query.input.FieldMapping;
+import dev.stagewrite.query.input.InputDelete;
 import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.parquet.ParquetFooter;
 import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
 import java.io.IOException;
@@ -18,21 +24,30 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Compares the CPU time of the two Parquet readers on single files of the query suites. */
+/**
+ * Measures the CPU time of fetching single files of the query suites, of each reader, and of the
+ * same with 1% of the rows in a position delete file.
+ */
 @Command(
     name = "scan",
     mixinStandardHelpOptions = true,
@@ -123,7 +138,13 @@ public final class ScanBenchmark implements Callable<Integer> {
   @Option(names = "--enums", description = "Lets the scan function return text columns as an ENUM.")
   private boolean usesEnums;
 
-  private final Environment environment = Environment.of(new LocalObjectStore());
+  private final Environment environment =
+      new Environment(
+          new LocalObjectStore(),
+          Clock.systemUTC(),
+          Sleeper.SYSTEM,
+          new Random(),
+          Parallelism.SEQUENTIAL);
 
   /** Runs the benchmark. */
   public static void main(String[] arguments) {
@@ -191,40 +212,78 @@ public final class ScanBenchmark implements Callable<Integer> {
                 .filter(column -> (scan.selectList() + suffix).contains(column.name()))
                 .toList());
     InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
-    long[][] nanos = new long[2][runCount];
+    PinnedInput withDeletes = addDeletes(engine, input, scan.name());
+    Map<String, List<Double>> millis = new LinkedHashMap<>();
     for (int run = 0; run < runCount; run++) {
-      try (FetchedInput fetched = fetcher.fetchInput(input, input.listColumnNames())) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
-        List<String> expected = query.apply(fetched.getSelectSql());
-        nanos[0][run] = THREADS.getCurrentThreadCpuTime() - startNanos;
-        FunctionScan functionScan = FunctionScan.findScan(fetched, List.of()).orElse(null);
-        if (functionScan == null) {
-          System.out.println(scan.name() + " is not supported by the scan function");
-          return;
-        }
-        if (usesEnums) {
-          functionScan.selectEnumColumns(input.listColumnNames(), Set.of());
-        }
-        List<String> actual = new ArrayList<>();
-        function.runWithFile(
-            functionScan.file(),
-            functionScan.filters(),
-            () -> actual.addAll(query.apply(functionScan.formatSelect())));
-        nanos[1][run] = THREADS.getCurrentThreadCpuTime() - startNanos - nanos[0][run];
-        if (!actual.equals(expected)) {
-          throw new IllegalStateException("The readers differ on " + scan.name());
+      for (PinnedInput rows : List.of(input, withDeletes)) {
+        String prefix = rows.equals(input) ? "" : "deletes.";
+        try (FetchedInput fetched =
+            timeStep(
+                millis, prefix + "fetch", () -> fetcher.fetchInput(rows, rows.listColumnNames()))) {
+          List<String> expected =
+              timeStep(millis, prefix + "duckdb", () -> query.apply(fetched.getSelectSql()));
+          Optional<FunctionScan> functionScan = FunctionScan.findScan(fetched, List.of());
+          if (functionScan.isPresent()
+              && !expected.equals(
+                  timeStep(
+                      millis,
+                      prefix + "function",
+                      () -> runFunction(function, functionScan.get(), query)))) {
+            throw new IllegalStateException("The readers differ on " + scan.name());
+          }
         }
       }
     }
-    Stream.of(nanos).forEach(Arrays::sort);
-    double duckDbMillis = nanos[0][runCount / 2] / 1e6;
-    double functionMillis = nanos[1][runCount / 2] / 1e6;
-    System.out.printf(
-        Locale.ROOT,
-        "%-12s duckdb=%6.1f ms  function=%6.1f ms  ratio=%.2f%n",
-        scan.name(),
-        duckDbMillis,
-        functionMillis,
-        functionMillis / duckDbMillis);
+    System.out.printf("%-11s", scan.name());
+    millis.forEach(
+        (step, times) ->
+            System.out.printf(
+                Locale.ROOT, " %s=%.0f", step, times.stream().sorted().toList().get(runCount / 2)));
+    System.out.println(" ms");
+  }
+
+  private List<String> runFunction(
+      ScanFunction function, FunctionScan scan, Function<String, List<String>> query) {
+    if (usesEnums) {
+      scan.selectEnumColumns(scan.filters().keySet(), Set.of());
+    }
+    List<String> rows = new ArrayList<>();
+    function.runWithFile(
+        scan.file(), scan.filters(), () -> rows.addAll(query.apply(scan.formatSelect())));
+    return rows;
+  }
+
+  private static <T> T timeStep(Map<String, List<Double>> millis, String name, Supplier<T> step) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    T result = step.get();
+    millis
+        .computeIfAbsent(name, unused -> new ArrayList<>())
+        .add((THREADS.getCurrentThreadCpuTime() - startNanos) / 1e6);
+    return result;
+  }
+
+  /** Returns the input as an imported file of an Iceberg table, with a position delete file. */
+  private PinnedInput addDeletes(Engine engine, PinnedInput input, String name) throws IOException {
+    InputFile file = input.files().get(0);
+    long rowCount =
+        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes())
+            .getMetadata()
+            .getNum_rows();
+    Path path = engine.getDirectory().resolve(name + "-deletes.parquet");
+    engine.execute(
+        "COPY (SELECT 'data' AS file_path, range AS pos FROM range(%s) WHERE hash(range) %% 100 = 0) TO %s (COMPRESSION zstd)"
+            .formatted(rowCount, Sql.quoteLiteral(path)));
+    Map<Integer, String> namesById = new HashMap<>();
+    Map<String, Integer> idsByName = new HashMap<>();
+    input.columns().forEach(column -> idsByName.put(column.name(), idsByName.size()));
+    idsByName.forEach((column, id) -> namesById.put(id, column));
+    InputDelete delete =
+        new InputDelete(Location.of(path), Files.size(path), rowCount / 100, null, null);
+    return new PinnedInput(
+        input.name(),
+        input.columns(),
+        List.of(file.withDeletes(new InputFile.Deletes("data", List.of(delete)))),
+        input.filters(),
+        new FieldMapping(namesById, idsByName, null, null, Map.of()));
   }
 }

@@ -73,7 +73,6 @@ public final class IcebergSource implements InputSource {
   private final String name;
   private final Location location;
   private final TableMetadata metadata;
-  private final @Nullable Snapshot snapshot;
   private final Schema schema;
   private final List<Column> columns;
   private final FileIO fileIo;
@@ -110,7 +109,6 @@ public final class IcebergSource implements InputSource {
     this.name = name;
     this.location = location;
     this.metadata = metadata;
-    this.snapshot = snapshot;
     if (metadata.formatVersion() > MAXIMUM_FORMAT_VERSION) {
       throw StagewriteException.ofInvalidInput(
           "Table %s has Iceberg format version %d; versions 1 to %d are supported",

@@ -1,0 +1,160 @@
+package dev.stagewrite.benchmarks;
+
+import dev.stagewrite.benchmarks.protocol.SimulatedStore;
+import dev.stagewrite.benchmarks.suite.Dataset;
+import dev.stagewrite.benchmarks.suite.SuiteQuery;
+import dev.stagewrite.benchmarks.suite.SyntheticTable;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.query.planner.QueryPlanner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Times the dry run of each nightly query over synthetic tables, on a store with 20 ms of latency.
+ */
+@Command(
+    name = "dry-run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    footer = "%nExample: bin/benchmark dry-run --files 250000")
+public final class DryRunBenchmark implements Callable<Integer> {
+  private static final Location ROOT = Location.parse("s3://warehouse");
+  private static final double TEMPLATE_SCALE = 0.2;
+  private static final int EVENT_FILES_PER_SHIPMENT_FILE = 6;
+
+  @Option(names = "--data", description = "Where the suite benchmark keeps its generated inputs.")
+  private Path dataDirectory = Path.of(".cache/suites");
+
+  @Option(names = "--files", description = "Files of 160 MB in each table of events.")
+  private int fileCount = 250_000;
+
+  @Option(names = "--slots", description = "The slots of all workers.")
+  private int slotCount = 4800;
+
+  @Option(names = "--runs", description = "Runs of each query.")
+  private int runCount = 3;
+
+  @Option(names = "--queries", split = ",", description = "Names of nightly queries.")
+  private List<String> queryNames = List.of("nightly");
+
+  private final Map<String, SyntheticTable> tables = new HashMap<>();
+  private final SimulatedStore store = new SimulatedStore(false);
+
+  /** Runs the benchmark. */
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new DryRunBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Environment environment = Environment.of(new SyntheticStore());
+    Location templates = Location.of(dataDirectory.resolve("scale-" + TEMPLATE_SCALE));
+    Dataset.NIGHTLY.generateFiles(environment, templates, TEMPLATE_SCALE, 0, 1);
+    store.setLatency(Duration.ZERO);
+    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
+      for (String name : List.of("events", "current_events", "previous_events", "shipments")) {
+        try (Stream<Path> files = Files.list(templates.resolve("nightly/" + name).toPath())) {
+          SyntheticTable table =
+              new SyntheticTable(
+                  engine,
+                  files.max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow(),
+                  name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount);
+          tables.put(name, table);
+          table.commitTable(environment, ROOT.resolve("nightly/" + name));
+        }
+      }
+    }
+    store.setLatency(SimulatedStore.LATENCY);
+    SuiteQuery.selectQueries(queryNames)
+        .forEach(query -> measureQuery(environment, templates, query));
+    return 0;
+  }
+
+  private void measureQuery(Environment environment, Location templates, SuiteQuery query) {
+    Map<String, List<Location>> inputs = query.getInputs(ROOT);
+    inputs.keySet().retainAll(tables.keySet());
+    query.getInputs(templates).forEach(inputs::putIfAbsent);
+    QueryRequest request = QueryRequest.of("job", ROOT.resolve("result"), query.sql(), inputs);
+    for (int run = 0; run < runCount; run++) {
+      long firstRequestCount = store.getRequestCount();
+      long startNanos = System.nanoTime();
+      QueryExplanation plan = new QueryPlanner(environment, slotCount).explainQuery(request);
+      System.out.printf(
+          Locale.ROOT,
+          "%-24s %.2f s, %d requests, %d stages, %d known batches%n",
+          query.name(),
+          (System.nanoTime() - startNanos) / 1e9,
+          store.getRequestCount() - firstRequestCount,
+          plan.stages().size(),
+          plan.batchCount());
+    }
+  }
+
+  /** Adds local files, and the data files of the synthetic tables, to the simulated store. */
+  private final class SyntheticStore extends InterceptingObjectStore {
+    private final ObjectStore localStore = new LocalObjectStore();
+
+    @Override
+    protected <T> T intercept(
+        Operation operation, Location location, Function<ObjectStore, T> request) {
+      return request.apply(location.isLocal() ? localStore : store);
+    }
+
+    private @Nullable SyntheticTable findTable(Location file) {
+      return file.isLocal() || !file.uri().endsWith(".parquet")
+          ? null
+          : tables.get(file.getKey().split("/", -1)[1]);
+    }
+
+    @Override
+    public Optional<ObjectInfo> headObject(Location location) {
+      return findTable(location) == null
+          ? super.headObject(location)
+          : Optional.of(SyntheticTable.describeFile(location));
+    }
+
+    @Override
+    public void readRange(
+        Location location, @Nullable String etag, long offset, long length, RangeSink sink) {
+      SyntheticTable table = findTable(location);
+      if (table == null) {
+        super.readRange(location, etag, offset, length, sink);
+        return;
+      }
+      // This counts a request and adds its latency.
+      store.headObject(location);
+      try {
+        sink.write(offset, table.readTail(location, (int) length));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
