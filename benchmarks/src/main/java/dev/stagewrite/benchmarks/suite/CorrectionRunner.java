@@ -27,6 +27,10 @@ import org.apache.iceberg.TableMetadata;
 public final class CorrectionRunner {
   private static final double REPLAY_RATE = 0.04;
 
+  /** What a table that the peer creates has. Without a codec, Iceberg writes gzip. */
+  private static final String PEER_PROPERTIES =
+      "'write.parquet.compression-codec' = 'zstd', 'write.parquet.compression-level' = '1', 'write.parquet.dict-size-bytes' = '32768', 'write.spark.fanout.enabled' = 'true'";
+
   /** A correction. An upsert changes 1% of the rows, a tenth of which get a new key. */
   public enum Scenario {
     /** Every file has a changed row. */
@@ -155,8 +159,8 @@ public final class CorrectionRunner {
                             .loadHead()
                             .metadata()
                             .metadataFileLocation()),
-                "ALTER TABLE %s SET TBLPROPERTIES ('write.target-file-size-bytes' = '%s', 'write.merge.distribution-mode' = 'hash')"
-                    .formatted(table, QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
+                "ALTER TABLE %s SET TBLPROPERTIES ('write.target-file-size-bytes' = '%s', 'write.merge.distribution-mode' = 'hash', %s)"
+                    .formatted(table, QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES, PEER_PROPERTIES),
                 scenario.isCompaction()
                     ? "CALL peer.system.rewrite_data_files(table => '%s', options => map('min-input-files', '2', 'max-concurrent-file-group-rewrites', '%s'))"
                         .formatted(name, 2 * coreCount)

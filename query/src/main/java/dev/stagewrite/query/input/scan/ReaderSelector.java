@@ -5,18 +5,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 
 /**
  * Predicts which reader is faster on a large file (journal/reader-choice.md). Both spend most of
- * their time decompressing. The scan function gains on the rows that it drops and on ENUM columns;
- * DuckDB's reader is faster on all others, and has the faster Snappy library.
+ * their time decompressing. The scan function gains on the rows that it drops, on ENUM columns and
+ * on small zstd pages; DuckDB's reader is faster on all others, and has the faster Snappy library.
  */
 public final class ReaderSelector {
   private static final double MAXIMUM_PASSING_FRACTION = 0.6;
   private static final double MINIMUM_ENUM_FRACTION = 0.25;
+
+  /**
+   * DuckDB creates a zstd context for each page, whose CPUID instructions trap in a virtual
+   * machine.
+   */
+  private static final int SMALL_PAGE_ROW_COUNT = 8192;
 
   private ReaderSelector() {}
 
@@ -24,7 +31,8 @@ public final class ReaderSelector {
   public static boolean isFunctionFaster(FunctionScan scan) {
     ScanFile file = scan.file();
     int columnCount = file.getColumns().size();
-    if (file.getEnumColumns().names().size() >= MINIMUM_ENUM_FRACTION * columnCount) {
+    if (file.getEnumColumns().names().size() >= MINIMUM_ENUM_FRACTION * columnCount
+        || hasSmallZstdPages(file)) {
       return true;
     }
     Map<String, ValueSet> filters = new HashMap<>(scan.filters());
@@ -34,6 +42,16 @@ public final class ReaderSelector {
       filters.values().removeIf(values -> values.intervals().size() < 2);
     }
     return estimatePassingFraction(file, filters) <= MAXIMUM_PASSING_FRACTION;
+  }
+
+  private static boolean hasSmallZstdPages(ScanFile file) {
+    long pageCount =
+        IntStream.range(0, file.getColumns().size())
+            .mapToObj(file::getPages)
+            .filter(pages -> pages.get(0).codec() == CompressionCodec.ZSTD)
+            .mapToLong(List::size)
+            .sum();
+    return file.getRowCount() * file.getColumns().size() < SMALL_PAGE_ROW_COUNT * pageCount;
   }
 
   /**
