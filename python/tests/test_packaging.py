@@ -40,7 +40,7 @@ def create_git_url(directory):
     identity = ["-c", "user.name=test", "-c", "user.email=test@example.invalid"]
     for command in ("init", "add .", "commit --no-gpg-sign -m test"):
         run_program("git", *identity, *command.split(), directory=directory)
-    return f"stagewrite @ git+{directory.as_uri()}"
+    return f"git+{directory.as_uri()}"
 
 
 @pytest.mark.parametrize("create_requirement", [build_wheel, create_git_url])
