@@ -48,8 +48,8 @@ final class Speculator {
 
   /** Counts a tick. With many running batches, only some ticks search them for stragglers. */
   void duplicateStragglers(JobSchedule job, long nowNanos) {
-    boolean isOutranked = job.share.peakDemand > 0 && job.share.slotCount == 0;
-    if (job.isCommitterBehind() || isOutranked || job.stragglerScanDelay-- > 0) {
+    boolean isPreempted = job.share.peakDemand > 0 && job.share.slotCount == 0;
+    if (job.isCommitterBehind() || isPreempted || job.stragglerScanDelay-- > 0) {
       return;
     }
     job.stragglerScanDelay = job.attemptsByIndex.size() / SCANNED_BATCHES_PER_TICK;

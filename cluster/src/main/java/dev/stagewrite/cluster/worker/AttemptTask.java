@@ -35,7 +35,7 @@ final class AttemptTask {
   private final Consumer<Event> listener;
 
   /** The permits of {@code fetchMegabytes} that it must release. */
-  private int heldFetchShare;
+  private int heldFetchPermits;
 
   private boolean isCancelled;
   private volatile @Nullable RunnableBatch computingBatch;
@@ -62,8 +62,8 @@ final class AttemptTask {
   }
 
   /** Lets the attempt fetch before those that arrive later. Call it before {@link #runAttempt}. */
-  void reserveFetchShare() {
-    heldFetchShare = resources.reserveFetchShare();
+  void reserveFetchPermits() {
+    heldFetchPermits = resources.reserveFetchPermits();
   }
 
   /** Returns the bytes that the attempt has written, if it holds a slot. */
@@ -108,15 +108,15 @@ final class AttemptTask {
       try (RunnableBatch batch = createBatch(entry)) {
         listener.accept(
             Event.of(new WorkerMessage.InputSize(assignment.id(), batch.getInputSizeBytes())));
-        if (getFetchShare(batch) == 0) {
-          releaseFetchShare();
+        if (getFetchPermits(batch) == 0) {
+          releaseFetchPermits();
         }
         sendReport(runBatch(job, batch).orElse(null), null, false);
       }
     } catch (RuntimeException | Error e) {
       sendReport(null, Failure.of(e), false);
     } finally {
-      releaseFetchShare();
+      releaseFetchPermits();
     }
   }
 
@@ -143,7 +143,7 @@ final class AttemptTask {
     setCancelAction(batch::cancel);
     fetchInput(batch);
     long fetchedAtNanos = System.nanoTime();
-    int uploadShare = callInSlot(() -> computeResult(batch, fetchedAtNanos));
+    int uploadPermits = callInSlot(() -> computeResult(batch, fetchedAtNanos));
     try {
       while (assignment.kind() == Assignment.Kind.ZOMBIE
           && !job.getStateMachine().readState().state().hasEnded()) {
@@ -156,29 +156,31 @@ final class AttemptTask {
             }
           });
     } finally {
-      resources.uploadKilobytes().release(uploadShare);
+      resources.uploadKilobytes().release(uploadPermits);
     }
   }
 
-  private int getFetchShare(RunnableBatch batch) {
+  private int getFetchPermits(RunnableBatch batch) {
     // A repeated attempt must be able to overtake a fetch that hangs.
-    return assignment.mayBeStaged() ? 0 : WorkerResources.getFetchShare(batch.getInputSizeBytes());
+    return assignment.mayBeStaged()
+        ? 0
+        : WorkerResources.getFetchPermits(batch.getInputSizeBytes());
   }
 
   private void fetchInput(RunnableBatch batch) {
-    int fetchShare = getFetchShare(batch);
-    if (fetchShare > 0 && heldFetchShare == 0) {
-      awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchShare));
-      heldFetchShare = fetchShare;
+    int fetchPermits = getFetchPermits(batch);
+    if (fetchPermits > 0 && heldFetchPermits == 0) {
+      awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchPermits));
+      heldFetchPermits = fetchPermits;
     }
     batch.fetchInput();
-    releaseFetchShare();
+    releaseFetchPermits();
   }
 
-  private void releaseFetchShare() {
-    if (heldFetchShare > 0) {
-      resources.fetchMegabytes().release(heldFetchShare);
-      heldFetchShare = 0;
+  private void releaseFetchPermits() {
+    if (heldFetchPermits > 0) {
+      resources.fetchMegabytes().release(heldFetchPermits);
+      heldFetchPermits = 0;
     }
   }
 
@@ -190,12 +192,12 @@ final class AttemptTask {
     batch.computeResult();
     long computeNanos = System.nanoTime() - startNanos;
     // A zombie waits for the end of its job, which must not wait for the zombie's permits.
-    int uploadShare =
+    int uploadPermits =
         assignment.kind() == Assignment.Kind.ZOMBIE
             ? 0
-            : resources.getUploadShare(batch.getOutputSizeBytes());
-    if (uploadShare > 0) {
-      awaitCancellably(() -> resources.uploadKilobytes().acquire(uploadShare));
+            : resources.getUploadPermits(batch.getOutputSizeBytes());
+    if (uploadPermits > 0) {
+      awaitCancellably(() -> resources.uploadKilobytes().acquire(uploadPermits));
     }
     computingBatch = null;
     listener.accept(
@@ -206,7 +208,7 @@ final class AttemptTask {
                 computeNanos,
                 System.nanoTime() - fetchedAtNanos - computeNanos,
                 batch.getSpilledBytes())));
-    return uploadShare;
+    return uploadPermits;
   }
 
   /**

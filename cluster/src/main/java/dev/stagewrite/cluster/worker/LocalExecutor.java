@@ -40,7 +40,7 @@ final class LocalExecutor implements AttemptExecutor {
 
   /** Starts the engines of the first job in the background. */
   void startEngines() {
-    releaserThread.execute(resources.runners()::requestSpareEngines);
+    releaserThread.execute(resources.runners()::prestartEngines);
   }
 
   @Override
@@ -67,7 +67,7 @@ final class LocalExecutor implements AttemptExecutor {
             this::handleEvent);
     // A slot is idle until this attempt is fetched, so prefetches must not compete with it.
     if (tasks.size() < resources.settings().slotCount()) {
-      task.reserveFetchShare();
+      task.reserveFetchPermits();
     }
     tasks.put(assignment.id(), task);
     attemptThreads.execute(task::runAttempt);

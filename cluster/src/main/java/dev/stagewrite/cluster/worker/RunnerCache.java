@@ -33,14 +33,14 @@ final class RunnerCache {
   private final Environment environment;
   private final RecordCache recordCache;
   private final EngineSettings engineSettings;
-  private final SpareEngines spareEngines;
+  private final WarmEnginePool enginePool;
   private final MemoryPool memoryPool;
 
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes, int slotCount) {
-    this.spareEngines = new SpareEngines(slotCount);
+    this.enginePool = new WarmEnginePool(slotCount);
     this.memoryPool = new MemoryPool(slotCount);
     this.recordCache = new RecordCache(environment.store());
     this.environment = environment.withStore(recordCache);
@@ -89,7 +89,7 @@ final class RunnerCache {
         if (loadJob().getPlan().chunkHashes().size() == 1) {
           loadJob().readBatchInput(0, JsonNode.class);
         }
-        runner = new BatchRunner(loadJob(), engineSettings, spareEngines::takeEngine, memoryPool);
+        runner = new BatchRunner(loadJob(), engineSettings, enginePool::takeEngine, memoryPool);
       }
       return runner;
     }
@@ -109,9 +109,9 @@ final class RunnerCache {
     }
   }
 
-  void requestSpareEngines() {
-    spareEngines.requestSpares(engineSettings);
-    spareEngines.replenishSpares();
+  void prestartEngines() {
+    enginePool.requestEngines(engineSettings);
+    enginePool.refillPool();
   }
 
   EngineSettings getEngineSettings() {
@@ -164,9 +164,9 @@ final class RunnerCache {
     }
     released.forEach(Entry::closeRunner);
     if (isStopping) {
-      spareEngines.close();
+      enginePool.close();
     } else if (!released.isEmpty()) {
-      spareEngines.replenishSpares();
+      enginePool.refillPool();
     }
   }
 }

@@ -66,14 +66,14 @@ record WorkerResources(
    * Acquires one slot's permits of {@code fetchMegabytes} if no attempt waits for them, and returns
    * their number.
    */
-  int reserveFetchShare() {
+  int reserveFetchPermits() {
     return !fetchMegabytes.hasQueuedThreads() && fetchMegabytes.tryAcquire(FETCH_MEGABYTES_PER_SLOT)
         ? FETCH_MEGABYTES_PER_SLOT
         : 0;
   }
 
   /** Returns the permits of {@code fetchMegabytes} that an input takes. */
-  static int getFetchShare(long sizeBytes) {
+  static int getFetchPermits(long sizeBytes) {
     return (int) Math.min(FETCH_MEGABYTES_PER_SLOT, sizeBytes / 1_000_000);
   }
 
@@ -86,7 +86,7 @@ record WorkerResources(
   }
 
   /** Returns the permits of {@code uploadKilobytes} that a result takes. */
-  int getUploadShare(long sizeBytes) {
+  int getUploadPermits(long sizeBytes) {
     int capacity = getUploadCapacity(settings);
     int minimumShare = capacity / (UPLOADS_PER_SLOT * settings.slotCount());
     return (int) Math.min(capacity, Math.max(minimumShare, sizeBytes / 1000));

@@ -37,8 +37,8 @@ class WorkerResourcesTest {
   @Test
   void reservesOneFetchForEachSlot() {
     WorkerResources resources = createResources(2);
-    assertThat(resources.reserveFetchShare()).isPositive();
-    assertThat(resources.reserveFetchShare()).isPositive();
-    assertThat(resources.reserveFetchShare()).isZero();
+    assertThat(resources.reserveFetchPermits()).isPositive();
+    assertThat(resources.reserveFetchPermits()).isPositive();
+    assertThat(resources.reserveFetchPermits()).isZero();
   }
 }

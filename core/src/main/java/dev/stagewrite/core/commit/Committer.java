@@ -191,7 +191,8 @@ public final class Committer {
    */
   public List<PublishableFile> listStagedFiles() {
     List<RangeRecord> ranges = recoverAllRanges();
-    StagingReader.getWideParallelism(job).forEach(collector.getPendingRequests(), Runnable::run);
+    StagingReader.getSmallRequestParallelism(job)
+        .forEach(collector.getPendingRequests(), Runnable::run);
     return table
         .getEnvironment()
         .parallelism()
@@ -249,7 +250,7 @@ public final class Committer {
         table.callWithHead(
             head -> CommitBase.read(job, stateMachine.readState(), head.orElse(null)));
     VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
-    StagingReader.getWideParallelism(job).forEach(listRequests(candidate), Runnable::run);
+    StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return writeProposal(candidate, base);
   }
 
@@ -461,7 +462,8 @@ public final class Committer {
     timer.endPhase("read");
     if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
       // The conflict check reads the key bounds from the job's own manifests.
-      StagingReader.getWideParallelism(job).forEach(collector.getPendingRequests(), Runnable::run);
+      StagingReader.getSmallRequestParallelism(job)
+          .forEach(collector.getPendingRequests(), Runnable::run);
     }
     new ConflictChecker(job, ranges, base).checkData(baseVersion);
     VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
@@ -471,7 +473,7 @@ public final class Committer {
       requests.add(() -> table.ensurePointerRecord(head));
     }
     timer.endPhase("build");
-    StagingReader.getWideParallelism(job).forEach(requests, Runnable::run);
+    StagingReader.getSmallRequestParallelism(job).forEach(requests, Runnable::run);
     timer.addField("requestCount", requests.size());
     timer.endPhase("write");
     List<String> checks = listChecks(head);

@@ -78,7 +78,7 @@ public final class StagingReader {
 
   /** Reads the stage records that the job has not cached. */
   void readStageRecords() {
-    getWideParallelism(job)
+    getSmallRequestParallelism(job)
         .forEach(
             IntStream.range(0, job.getPlan().stages().size())
                 .filter(index -> job.getKnownBatchCount(index).isEmpty())
@@ -93,7 +93,7 @@ public final class StagingReader {
    * hold the same information (rule 24).
    */
   void readRanges(List<BatchRange> ranges, BiConsumer<BatchRange, RangeRecord> consumer) {
-    getWideParallelism(job)
+    getSmallRequestParallelism(job)
         .forEach(
             ranges,
             range -> {
@@ -122,7 +122,7 @@ public final class StagingReader {
       Consumer<Fragment> consumer) {
     int[] batchIndexes = interleaveRanges(indexes);
     Semaphore budget = new Semaphore(RECORD_BUDGET_BYTES, true);
-    getWideParallelism(job)
+    getSmallRequestParallelism(job)
         .forEachIndex(
             batchIndexes.length,
             offset -> {
@@ -166,7 +166,7 @@ public final class StagingReader {
   }
 
   /** Returns the parallelism for many small requests, whose time is latency alone. */
-  static Parallelism getWideParallelism(Job job) {
+  static Parallelism getSmallRequestParallelism(Job job) {
     Parallelism parallelism = job.getTable().getEnvironment().parallelism();
     return parallelism.limit() == 1 ? parallelism : parallelism.withLimit(REQUEST_CONCURRENCY);
   }

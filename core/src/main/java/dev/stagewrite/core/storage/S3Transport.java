@@ -291,9 +291,9 @@ final class S3Transport implements AutoCloseable {
     }
     S3Xml.ErrorDocument error = S3Xml.parseError(body.readNBytes(MAXIMUM_ERROR_BYTES));
     boolean isSkewed = (status == 400 || status == 403) && signer.correctClock(response, signedAt);
-    S3Refusal refusal = new S3Refusal(call, status, error, isSkewed);
-    if (!refusal.isExpected()) {
-      throw refusal.toException();
+    S3ErrorResponse errorResponse = new S3ErrorResponse(call, status, error, isSkewed);
+    if (!errorResponse.isExpected()) {
+      throw errorResponse.toException();
     }
     return Optional.empty();
   }

@@ -270,7 +270,7 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
     for (S3Error error : errors) {
       Location location = Location.of(first.getBucket(), error.key());
       failures.put(location, new DeleteFailure(location, error.code() + ": " + error.message()));
-      if (SdkRefusal.isTransientCode(String.valueOf(error.code()))) {
+      if (SdkErrorResponse.isTransientCode(String.valueOf(error.code()))) {
         pending.add(location);
       }
     }

@@ -151,11 +151,11 @@ final class SdkTransport implements AutoCloseable {
             return Optional.of(
                 call.send(client, createConfiguration(uploadedBytes, failureCount.get())));
           } catch (AwsServiceException e) {
-            SdkRefusal refusal = new SdkRefusal(method, location, e);
-            if (refusal.isResult(expectedStatuses)) {
+            SdkErrorResponse errorResponse = new SdkErrorResponse(method, location, e);
+            if (errorResponse.isResult(expectedStatuses)) {
               return Optional.empty();
             }
-            failure = refusal.toException(settings);
+            failure = errorResponse.toException(settings);
           } catch (IOException | UncheckedIOException | SdkException e) {
             failure = convertFailure(method + " " + location, e);
           }

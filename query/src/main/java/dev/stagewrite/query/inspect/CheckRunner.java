@@ -29,7 +29,7 @@ public final class CheckRunner implements VersionChecker {
   private final @Nullable InspectionCluster cluster;
 
   /** The checks that have passed, and that a new head cannot change. */
-  private final Set<String> settledChecks = ConcurrentHashMap.newKeySet();
+  private final Set<String> passedChecks = ConcurrentHashMap.newKeySet();
 
   private CheckRunner(Job job, QueryEvaluator evaluator, @Nullable InspectionCluster cluster) {
     this.job = job;
@@ -48,7 +48,7 @@ public final class CheckRunner implements VersionChecker {
   @Override
   public void checkVersion(Proposal proposal, List<String> checks) {
     Inspection inspection = Inspection.ofProposal(job.getId(), proposal, SAMPLE_ROW_COUNT);
-    for (String check : checks.stream().filter(check -> !settledChecks.contains(check)).toList()) {
+    for (String check : checks.stream().filter(check -> !passedChecks.contains(check)).toList()) {
       QueryResult result = evaluator.runQuery(inspection.toRequest(job.getTable(), check), cluster);
       if (!result.rows().isEmpty()) {
         throw StagewriteException.of(
@@ -65,7 +65,7 @@ public final class CheckRunner implements VersionChecker {
               CheckBinder.BASE_NAME, job.getTable().getLocation().getName().replace("\"", "\"\""))
           .noneMatch(
               name -> check.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)))) {
-        settledChecks.add(check);
+        passedChecks.add(check);
       }
     }
   }

@@ -38,15 +38,15 @@ final class ManifestVerifier {
   record Slice(ManifestDescriptor manifest, int firstIndex, int endIndex, long sizeBytes) {}
 
   /** What some slices hold. {@code problems} are the first of {@code problemCount}. */
-  record Findings(
+  record VerificationSummary(
       RowChecksum allRows, RowChecksum resultRows, int problemCount, List<String> problems) {
-    static Findings ofProblems(Collection<String> problems) {
-      return new Findings(
+    static VerificationSummary ofProblems(Collection<String> problems) {
+      return new VerificationSummary(
           RowChecksum.EMPTY, RowChecksum.EMPTY, problems.size(), List.copyOf(problems));
     }
 
-    Findings addFindings(Findings other) {
-      return new Findings(
+    VerificationSummary mergeSummary(VerificationSummary other) {
+      return new VerificationSummary(
           allRows.addRows(other.allRows),
           resultRows.addRows(other.resultRows),
           problemCount + other.problemCount,
@@ -105,7 +105,7 @@ final class ManifestVerifier {
     return slices;
   }
 
-  Findings verifySlice(Engine engine, Path scratchRoot, Slice slice) {
+  VerificationSummary verifySlice(Engine engine, Path scratchRoot, Slice slice) {
     List<String> problems = new ArrayList<>();
     FileVerifier verifier =
         new FileVerifier(
@@ -114,19 +114,19 @@ final class ManifestVerifier {
             version.getSchema(),
             version.getMetadata().schemas(),
             problems::add);
-    Findings findings = Findings.ofProblems(List.of());
+    VerificationSummary summary = VerificationSummary.ofProblems(List.of());
     for (RecordedFile file :
         readEntries(slice.manifest()).subList(slice.firstIndex(), slice.endIndex())) {
       RowChecksum rows = verifier.verifyFile(engine, file);
-      findings =
-          findings.addFindings(
-              new Findings(
+      summary =
+          summary.mergeSummary(
+              new VerificationSummary(
                   rows,
                   version.isResultFile(file.location()) ? rows : RowChecksum.EMPTY,
                   0,
                   List.of()));
     }
-    return findings.addFindings(Findings.ofProblems(problems));
+    return summary.mergeSummary(VerificationSummary.ofProblems(problems));
   }
 
   private List<RecordedFile> readEntries(ManifestDescriptor manifest) {

@@ -14,8 +14,8 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.IcebergSource;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.inspect.ManifestVerifier.Findings;
 import dev.stagewrite.query.inspect.ManifestVerifier.Slice;
+import dev.stagewrite.query.inspect.ManifestVerifier.VerificationSummary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -88,15 +88,18 @@ public final class TableVerifier {
         verifier.listSlices(Runtime.getRuntime().availableProcessors(), problems::add);
     long sizeBytes = slices.stream().mapToLong(Slice::sizeBytes).sum();
     QueryRequest request = inspection.toRequest(table, "");
-    Findings findings =
+    VerificationSummary summary =
         (cluster != null && sizeBytes > cluster.getMinimumSizeBytes()
                 ? cluster.runJob(
-                    request, () -> VerificationBatch.readFindings(Job.load(table, request.jobId())))
+                    request,
+                    () -> VerificationBatch.readSummaries(Job.load(table, request.jobId())))
                 : verifyLocally(verifier, slices))
-            .stream().reduce(Findings.ofProblems(List.of()), Findings::addFindings);
-    RowChecksum jobRows = findings.resultRows();
-    RowChecksum allRows = findings.allRows();
-    boolean areFilesIntact = problems.isEmpty() && findings.problemCount() == 0;
+            .stream()
+                .reduce(
+                    VerificationSummary.ofProblems(List.of()), VerificationSummary::mergeSummary);
+    RowChecksum jobRows = summary.resultRows();
+    RowChecksum allRows = summary.allRows();
+    boolean areFilesIntact = problems.isEmpty() && summary.problemCount() == 0;
 
     String recordedRowCount = snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
     if (areFilesIntact && !String.valueOf(allRows.rowCount()).equals(recordedRowCount)) {
@@ -117,7 +120,7 @@ public final class TableVerifier {
               expectedRows.rowCount(),
               expectedRows.formatHashSum()));
     }
-    findings = findings.addFindings(Findings.ofProblems(problems));
+    summary = summary.mergeSummary(VerificationSummary.ofProblems(problems));
     return new VerificationReport(
         location,
         snapshot.sequenceNumber(),
@@ -129,11 +132,11 @@ public final class TableVerifier {
             ? null
             : new VerificationReport.Rerun(
                 jobId, expectedRows.rowCount(), expectedRows.formatHashSum()),
-        findings.problemCount(),
-        findings.problems());
+        summary.problemCount(),
+        summary.problems());
   }
 
-  private List<Findings> verifyLocally(ManifestVerifier verifier, List<Slice> slices) {
+  private List<VerificationSummary> verifyLocally(ManifestVerifier verifier, List<Slice> slices) {
     Path scratchRoot = ScratchDirectory.getDefaultRoot();
     Queue<Engine> idleEngines = new ConcurrentLinkedQueue<>();
     try {

@@ -13,8 +13,8 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.execution.RunnableBatch;
-import dev.stagewrite.query.inspect.ManifestVerifier.Findings;
 import dev.stagewrite.query.inspect.ManifestVerifier.Slice;
+import dev.stagewrite.query.inspect.ManifestVerifier.VerificationSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,14 +24,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies one slice of a table version on a worker. Its record holds the findings. */
+/** Verifies one slice of a table version on a worker. Its record holds the summary. */
 public final class VerificationBatch implements RunnableBatch {
   private final Job job;
   private final int batchIndex;
   private final Slice slice;
   private final EngineSettings settings;
   private @Nullable Engine engine;
-  private @Nullable Findings findings;
+  private @Nullable VerificationSummary summary;
   private boolean isCancelled;
 
   /** The job's {@code producer}. Row checksums are hashes, so they depend on the engine. */
@@ -67,7 +67,7 @@ public final class VerificationBatch implements RunnableBatch {
   }
 
   /** Sums the records of a job whose batches are all staged. */
-  static List<Findings> readFindings(Job job) {
+  static List<VerificationSummary> readSummaries(Job job) {
     return job.getTable()
         .getEnvironment()
         .parallelism()
@@ -76,7 +76,7 @@ public final class VerificationBatch implements RunnableBatch {
             index ->
                 Json.decodeTree(
                     Objects.requireNonNull(job.findFragment(index, null).orElseThrow().producer()),
-                    Findings.class,
+                    VerificationSummary.class,
                     "of batch " + index));
   }
 
@@ -123,7 +123,7 @@ public final class VerificationBatch implements RunnableBatch {
         new InspectedVersion(
             job.getTable().getEnvironment(), job.getTable().getLocation(), plan.verification());
     try (Engine opened = openEngine()) {
-      findings = new ManifestVerifier(version).verifySlice(opened, settings.scratchRoot(), slice);
+      summary = new ManifestVerifier(version).verifySlice(opened, settings.scratchRoot(), slice);
     }
   }
 
@@ -138,7 +138,7 @@ public final class VerificationBatch implements RunnableBatch {
   @Override
   public Optional<Fragment> stageResult(Runnable beforeStaging) {
     beforeStaging.run();
-    return job.startAttempt(batchIndex).stageFragment(Json.MAPPER.valueToTree(findings));
+    return job.startAttempt(batchIndex).stageFragment(Json.MAPPER.valueToTree(summary));
   }
 
   @Override

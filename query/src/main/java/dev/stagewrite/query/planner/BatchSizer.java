@@ -42,7 +42,7 @@ public final class BatchSizer {
    * finish together although replays and uneven batches have shifted them, and the last upload is
    * short (journal/main-job-pipeline.md).
    */
-  static List<List<InputFile>> splitWithSmallEnds(
+  static List<List<InputFile>> splitWithSmallerFirstAndLastBatches(
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
     if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {

@@ -102,7 +102,7 @@ final class ScanDivider {
   List<List<InputFile>> splitFiles(List<InputFile> files, boolean feedsExchange) {
     long sizeBytes = chooseBatchSize(files);
     if (!feedsExchange && sizing.batchSizeBytes() == null) {
-      return BatchSizer.splitWithSmallEnds(files, sizeBytes, sizing.slotCount());
+      return BatchSizer.splitWithSmallerFirstAndLastBatches(files, sizeBytes, sizing.slotCount());
     }
     List<List<InputFile>> batches = InputSplitter.splitFiles(files, sizeBytes);
     long batchCount = batches.size();

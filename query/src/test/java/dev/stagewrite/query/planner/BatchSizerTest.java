@@ -49,7 +49,8 @@ class BatchSizerTest {
   void smallTailAbsorbsRepeatedBatches() {
     List<InputFile> files = createFilesWithShortLastRowGroup(32);
     List<List<InputFile>> batches =
-        BatchSizer.splitWithSmallEnds(files, BatchSizer.chooseBatchSize(files, 8), 8);
+        BatchSizer.splitWithSmallerFirstAndLastBatches(
+            files, BatchSizer.chooseBatchSize(files, 8), 8);
     assertThat(batches).hasSize(24 + 8 * 4);
     assertThat(batches.subList(8, 32))
         .allMatch(batch -> BatchInput.of(batch).sumSizeBytes() == 160_000_000);
@@ -65,7 +66,7 @@ class BatchSizerTest {
   @ValueSource(ints = {8, 400})
   void jobOfOneOrManyRoundsKeepsEvenBatches(int fileCount) {
     assertThat(
-            BatchSizer.splitWithSmallEnds(
+            BatchSizer.splitWithSmallerFirstAndLastBatches(
                 createFilesWithShortLastRowGroup(fileCount), 160_000_000, 8))
         .hasSize(fileCount);
   }
@@ -108,7 +109,7 @@ class BatchSizerTest {
             offsets,
             null);
     List<List<InputFile>> batches =
-        BatchSizer.splitWithSmallEnds(List.of(file), 4 * rowGroupBytes, 8);
+        BatchSizer.splitWithSmallerFirstAndLastBatches(List.of(file), 4 * rowGroupBytes, 8);
     assertThat(batches).hasSize(24 + 32);
     long nextOffset = 0;
     for (InputFile part : batches.stream().flatMap(List::stream).toList()) {

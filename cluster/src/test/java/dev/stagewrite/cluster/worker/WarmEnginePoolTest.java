@@ -12,22 +12,22 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SpareEnginesTest {
+class WarmEnginePoolTest {
   @Test
-  void startsOneSpareForEachTakenEngineUpToTheLimit(@TempDir Path directory) throws IOException {
+  void startsOneEngineForEachTakenEngineUpToTheLimit(@TempDir Path directory) throws IOException {
     EngineSettings settings = EngineSettings.of(directory, 1);
-    try (SpareEngines spares = new SpareEngines(2)) {
+    try (WarmEnginePool pool = new WarmEnginePool(2)) {
       for (int index = 0; index < 3; index++) {
-        spares.takeEngine(settings).close();
+        pool.takeEngine(settings).close();
       }
-      spares.replenishSpares();
-      List<Path> sparePaths;
+      pool.refillPool();
+      List<Path> idlePaths;
       try (Stream<Path> paths = Files.walk(directory)) {
-        sparePaths = paths.toList();
+        idlePaths = paths.toList();
       }
       for (int index = 0; index < 3; index++) {
-        try (Engine engine = spares.takeEngine(settings)) {
-          assertThat(sparePaths.contains(engine.getDirectory())).isEqualTo(index < 2);
+        try (Engine engine = pool.takeEngine(settings)) {
+          assertThat(idlePaths.contains(engine.getDirectory())).isEqualTo(index < 2);
         }
       }
     }
@@ -35,15 +35,15 @@ class SpareEnginesTest {
 
   @Test
   void returnsUnusedEngineInRequestedTimeZoneAndLeavesNoFiles(@TempDir Path directory) {
-    try (SpareEngines spare = new SpareEngines(1)) {
+    try (WarmEnginePool pool = new WarmEnginePool(1)) {
       for (String timeZone : List.of("UTC", "UTC", "Asia/Tokyo")) {
         try (Engine engine =
-            spare.takeEngine(EngineSettings.of(directory, 1).withTimeZone(timeZone))) {
+            pool.takeEngine(EngineSettings.of(directory, 1).withTimeZone(timeZone))) {
           engine.execute("CREATE TABLE settings AS SELECT current_setting('TimeZone')");
           List<String> timeZones = engine.query("FROM settings", row -> row.getString(1));
           assertThat(timeZones).containsExactly(timeZone);
         }
-        spare.replenishSpares();
+        pool.refillPool();
         assertThat(directory).isNotEmptyDirectory();
       }
     }

@@ -8,7 +8,7 @@ import dev.stagewrite.core.StagewriteException;
  *
  * @param isSkewed whether the request was signed with a time far from the store's
  */
-record S3Refusal(S3Call call, int status, S3Xml.ErrorDocument error, boolean isSkewed) {
+record S3ErrorResponse(S3Call call, int status, S3Xml.ErrorDocument error, boolean isSkewed) {
   static boolean isTransientStatus(int status) {
     return status == 408
         || status == 409
@@ -16,7 +16,7 @@ record S3Refusal(S3Call call, int status, S3Xml.ErrorDocument error, boolean isS
         || (status >= 500 && status != 501 && status != 507);
   }
 
-  /** Returns whether the refusal is a result of the call, such as a missing key. */
+  /** Returns whether the error is a result of the call, such as a missing key. */
   boolean isExpected() {
     return call.expectedStatuses.contains(status)
         && !isSkewed

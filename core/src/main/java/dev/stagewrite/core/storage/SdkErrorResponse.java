@@ -10,7 +10,7 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.internal.AwsErrorCode;
 
 /** Classifies an error response that the SDK has received. */
-record SdkRefusal(String method, Location location, AwsServiceException exception) {
+record SdkErrorResponse(String method, Location location, AwsServiceException exception) {
   /** S3 also sends these in a response with status 200, and for single keys of a bulk delete. */
   static boolean isTransientCode(String code) {
     return AwsErrorCode.isRetryableErrorCode(code)
@@ -18,7 +18,7 @@ record SdkRefusal(String method, Location location, AwsServiceException exceptio
         || code.equals("ServiceUnavailable");
   }
 
-  /** Returns whether the refusal is a result of the request, such as a missing key. */
+  /** Returns whether the error is a result of the request, such as a missing key. */
   boolean isResult(Set<Integer> expectedStatuses) {
     if (getCode().equals("NoSuchUpload")) {
       return method.equals("DELETE");
@@ -65,7 +65,7 @@ record SdkRefusal(String method, Location location, AwsServiceException exceptio
         getCode().matches("ExpiredToken|TokenRefreshRequired")
             || (status == 400 && method.equals("HEAD"));
     boolean isRetryable =
-        S3Refusal.isTransientStatus(status)
+        S3ErrorResponse.isTransientStatus(status)
             || isTransientCode(getCode())
             || exception.isClockSkewException()
             || (mayHaveExpired && !(settings.credentials() instanceof StaticCredentialsProvider));
