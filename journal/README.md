@@ -1,0 +1,111 @@
+# Journal
+
+Each entry records one design decision or check, with its options, measurements and wrong guesses. Figures are those of that time;
+[Performance](../docs/performance.md) has the current ones.
+
+## Commit protocol and tables
+
+| Entry | Decision and result |
+|---|---|
+| [table-format](table-format.md) | Iceberg with `version-hint.text` as the pointer: existing readers open a table by path, and never see an uncommitted version. |
+| [commit-protocol](commit-protocol.md) | Create-only records and a stored intent publish each batch once. Without the intent, an abort and a commit can both succeed. |
+| [fast-commit](fast-commit.md) | Manifests are written while the job runs. Committing 250,000 batches to a simulated store took 78 to 89 ms; Iceberg took 6.5 s or more. |
+| [manifest-size](manifest-size.md) | A manifest covers 1,000 batches. Five times larger ones sped up scan planning by only 10 to 20%. |
+| [cleanup](cleanup.md) | A job's files are deleted on proof that it has ended, never by age. Cleaning up 250,000 batches took 1 to 6 s on a simulated store. |
+| [stages-and-generations](stages-and-generations.md) | Each stage has a random generation, and each record a version and a checksum, so a job can restart under its id. |
+| [rebase](rebase.md) | After a race, a correction compares the head's files with a list in its plan. Sequence numbers miss a rollback. |
+| [table-damage](table-damage.md) | Checksums and pointer records stop a damaged table from publishing twice or losing files. The model corrected three rules. |
+| [catalog-outputs](catalog-outputs.md) | Another catalog's commit is the version pointer, because a mirrored commit could lag or fail. |
+| [rest-catalog](rest-catalog.md) | Requests share only a pointer read that has not started, so 1,000 polling dashboards never saw an old version. |
+
+## Queries
+
+| Entry | Decision and result |
+|---|---|
+| [query-engine](query-engine.md) | Each slot has one single-threaded DuckDB, reused within a job: a tiny batch took 8 to 10 ms, against 31 to 59 ms on a new one. |
+| [classifier](classifier.md) | The first planner proved from DuckDB's bound plan that unchanged SQL may run in each batch. The stage planner replaced it. |
+| [stage-planner](stage-planner.md) | DuckDB's exported plan is divided into a graph of stages, and ties are decided once for a job. |
+| [exchange](exchange.md) | Batches own key ranges if the input is ordered by the key, which was about twice as fast as the first hash exchange. |
+| [exchange-copies](exchange-copies.md) | Exchange data can have three copies in the store, one, or stay on workers. Each mode gave the right rows after nodes were killed. |
+| [first-rank](first-rank.md) | A first pass in the scan halved the CPU time of a deduplication, but only if a key's rows shared a file. The next entry replaced it. |
+| [deduplication](deduplication.md) | Ranking only keys and row numbers took 1.3 CPU s on wide rows, against 3.8 s for DuckDB's plan. |
+| [utc-functions](utc-functions.md) | Calendar functions bypass ICU in UTC jobs, which about halved the time of two nightly queries. |
+| [engine-guards](engine-guards.md) | Rewrites of the syntax tree avoid DuckDB's wrong results, many of them found by running its later tests. |
+| [engine-limits](engine-limits.md) | The spill limit must be a `SET` statement, and cancellation must repeat the native interrupt. |
+| [inspection-jobs](inspection-jobs.md) | Large checks, `query` and `verify` run as jobs that never commit, and so get pruning, scheduling and failover. |
+
+## Inputs and outputs
+
+| Entry | Decision and result |
+|---|---|
+| [input-fetch](input-fetch.md) | Needed column chunks are packed into a reused, mapped file in memory: 38 CPU ms for a batch, against about 150 ms on disk. |
+| [parquet-scan](parquet-scan.md) | A scan in Java reduced a reference batch's CPU time by about 15%. DuckDB's reader remains where it is faster. |
+| [input-decompression](input-decompression.md) | A zstd decoder in Java saved 10% of a worker's CPU time, and was removed in favour of the library. |
+| [enum-columns](enum-columns.md) | Dictionary-encoded text reaches DuckDB as an ENUM, which reduced a reference batch's CPU time by 17%. |
+| [parquet-semantics](parquet-semantics.md) | Types follow the footer metadata of Spark, Arrow and pandas. DuckDB's `DESCRIBE` had lost time zones and calendars. |
+| [csv-inputs](csv-inputs.md) | CSV is parsed once with a fixed dialect, and ambiguous files are refused, because DuckDB's sniffer misread small files. |
+| [delete-files](delete-files.md) | Iceberg delete files become one bitmap for each data file. With 1% of rows deleted by position, jobs took 7 to 16% longer. |
+| [pruning](pruning.md) | Monotonic functions are inverted into intervals, and large inputs use file bounds: 250,000 files were planned in 1.9 to 5.5 s. |
+| [planning-time](planning-time.md) | Parallel listings and footer reads cut the planning of 250,000 listed files from about 25 s to 8 s on one machine. |
+| [parquet-encoder](parquet-encoder.md) | A Java encoder reads DuckDB's vectors: about 1.1 CPU s for a batch, against 1.5 s with `COPY`. |
+| [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |
+
+## Cluster
+
+| Entry | Decision and result |
+|---|---|
+| [scheduling](scheduling.md) | Each worker has a WebSocket to every coordinator, and prefetches batches according to the measured latency. |
+| [sharing](sharing.md) | Jobs get max-min fair shares of slots, with preemption after 10 s, so an endless job cannot block the others. |
+| [speculation](speculation.md) | Stragglers are judged by their time per byte within a stage. In simulation, duplicates on a saturated store fell from 7.7% to 0. |
+| [coordinator-failover](coordinator-failover.md) | A standby takes over after ten reads of an unchanged lease, which needs no synchronized clock. |
+| [engine-processes](engine-processes.md) | SQL runs in child processes, so a crash of DuckDB ends no node. The cost was within the noise. |
+| [main-job-pipeline](main-job-pipeline.md) | Smaller batches in the last round cut a job's tail from about 1.4 s to 0.5 s. |
+| [tiny-batches](tiny-batches.md) | A thread for each slot replaced a fair semaphore, which raised the median rate from 3,100 to 7,400 batches a second. |
+
+## Clients
+
+| Entry | Decision and result |
+|---|---|
+| [start-up](start-up.md) | The launcher caches the native libraries and a static class data archive. A dynamic archive crashed the JDK. |
+| [s3-client](s3-client.md) | Requests to the bundled store bypass the SDK's pipeline, which saves two thirds of a cold request's CPU time. |
+| [spark-connector](spark-connector.md) | The connector turns on shuffle checksums and detects recomputed shuffles, because Spark's defaults published wrong rows. |
+| [python-client](python-client.md) | Airflow's retries keep their job id. A cleared task publishes again, unless that would append rows twice. |
+
+## The bundled store
+
+| Entry | Decision and result |
+|---|---|
+| [store-choice](store-choice.md) | The store is built on Ratis and RocksDB, because MinIO and SeaweedFS lost conditional writes under node faults. |
+| [store-raft](store-raft.md) | A restarted replica asks every other member before it votes. Ratis alone lost writes after a disk was rolled back. |
+| [store-bodies](store-bodies.md) | Large values bypass the log, and are reclaimed by watermarks in the log, not by age. |
+| [s3-front-end](s3-front-end.md) | Large bodies get random ETags, and bucket existence is cached. Parsing, authentication and routing took 3.7% of the CPU. |
+| [store-cpu](store-cpu.md) | The JIT compiler and the work for each log entry dominated. Reducing both about doubled small writes with 32 clients. |
+| [store-uploads](store-uploads.md) | Sockets are read straight into chunks, which helped to lower large uploads from 6.4 to 4.4 CPU s/GB. The target was 1.6. |
+| [store-direct-io](store-direct-io.md) | Direct I/O for data files lowered uploads from 4.0 to 2.8 CPU s/GB by itself. |
+| [store-scaling](store-scaling.md) | Responses tell clients which node holds a key. Ten times the nodes gave 7.3 to 9.3 times the throughput. |
+| [store-damage](store-damage.md) | Snapshot checksums and a store id keep one damaged or foreign directory from replacing intact replicas. |
+
+## Measurements
+
+| Entry | Decision and result |
+|---|---|
+| [baseline](baseline.md) | The first cluster ran the reference job in 9.1 to 9.9 s on 8 cores. |
+| [peer-tuning](peer-tuning.md) | Of the settings tried for Spark and Comet, only a smaller dictionary limit gained more than the noise. |
+| [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
+
+## Checks and reviews
+
+| Entry | Decision and result |
+|---|---|
+| [simulation](simulation.md) | A seeded simulation runs the production protocol code, and found a violation for each guard that was removed. |
+| [promise-check](promise-check.md) | Clients' recorded histories are checked against the promises under faults. The check caught three planted defects. |
+| [store-verification](store-verification.md) | About 315,000 store operations under faults were linearizable. |
+| [store-machine-faults](store-machine-faults.md) | All 34,002 acknowledged objects were intact after power loss, a destroyed machine, a partition and full disks. |
+| [ratis-contract-check](ratis-contract-check.md) | Reading the sources of Ratis and RocksDB found faults in the store, such as a 404 for a stored key after an I/O error. |
+| [input-and-contract-check](input-and-contract-check.md) | Differential tests and fuzzers found six wrong results, where a value or a name passes through text. |
+| [specification-check](specification-check.md) | Comparison with the specifications found wrong results in reading other writers' Iceberg tables. |
+| [scan-and-upload-check](scan-and-upload-check.md) | No valid input gave a wrong result. Five faults in memory use, planning and corrupt pages were fixed. |
+| [enum-and-direct-io-check](enum-and-direct-io-check.md) | Five defects were fixed, including a deadlock in recursive CTEs. 12,899 random queries with ENUMs equalled DuckDB. |
+| [design-review](design-review.md) | A Spark overwrite that read its own table lost rows by default. The connector now finds that scan in the plan. |
+| [unsafe-defaults](unsafe-defaults.md) | Two documented defaults lost rows, and are now refused: a Parquet file without bytes, and a batch staged in two calls. |
+| [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |
