@@ -30,6 +30,9 @@ public record ExchangeSizer(SizingSettings settings) {
   /** The size of a batch whose fixed cost is about that of its rows. */
   private static final long MINIMUM_BATCH_BYTES = 256_000;
 
+  /** With this many batches for each slot, most fetches overlap an earlier batch's computation. */
+  private static final int OVERLAP_ROUND_COUNT = 4;
+
   /** The usual ratio of decoded to stored bytes. */
   static final int COMPRESSION_RATIO = 4;
 
@@ -76,9 +79,16 @@ public record ExchangeSizer(SizingSettings settings) {
           Math.min(
               sizeBytes / MINIMUM_BATCH_BYTES,
               Math.max(NEGLIGIBLE_READ_COUNT, sizeBytes / MINIMUM_READ_BYTES) / reads);
+      long roundCount =
+          Math.max(
+              divideUp(requiredCount, slotCount),
+              Math.min(OVERLAP_ROUND_COUNT, 2 * sizeBytes / USUAL_BATCH_BYTES / slotCount));
       count =
           Math.max(
-              requiredCount, Math.min(usefulCount, divideUp(requiredCount, slotCount) * slotCount));
+              requiredCount,
+              usefulCount < slotCount
+                  ? usefulCount
+                  : Math.min(usefulCount / slotCount, roundCount) * slotCount);
     }
     return (int) Math.max(1, Math.min(MAXIMUM_PARTITION_COUNT, count));
   }
