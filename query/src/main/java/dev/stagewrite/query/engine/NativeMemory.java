@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class NativeMemory implements AutoCloseable {
   private static final MethodHandle REALLOCATE_MEMORY;
   private static final MethodHandle COPY_MEMORY;
+  private static final MethodHandle GET_LONG;
   private static final long BYTE_ARRAY_OFFSET;
 
   static {
@@ -36,6 +37,7 @@ public final class NativeMemory implements AutoCloseable {
               "copyMemory",
               MethodType.methodType(
                   void.class, Object.class, long.class, Object.class, long.class, long.class));
+      GET_LONG = lookup.bind(unsafe, "getLong", MethodType.methodType(long.class, long.class));
       BYTE_ARRAY_OFFSET = unsafeClass.getField("ARRAY_BYTE_BASE_OFFSET").getInt(null);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot access native memory", e);
@@ -44,6 +46,15 @@ public final class NativeMemory implements AutoCloseable {
 
   private long address;
   private long capacity;
+
+  /** Returns the 8 bytes at {@code source}, which must all belong to a string. */
+  public static long readWord(long source) {
+    try {
+      return (long) GET_LONG.invokeExact(source);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot read native memory", e);
+    }
+  }
 
   /** Copies {@code length} bytes of a string that DuckDB stores outside its vector. */
   public static void copyToArray(long source, byte[] target, int offset, int length) {

@@ -29,6 +29,13 @@ final class ExchangeSpool implements AutoCloseable {
 
   private static final int MAPPING_BYTES = 256 << 20;
 
+  /**
+   * Slices of this mean size are uploaded from their runs. Smaller or more ones are copied first.
+   */
+  private static final int MINIMUM_SLICE_BYTES = 8 << 10;
+
+  private static final int MAXIMUM_SLICE_COUNT = 50_000;
+
   private final ScratchSpace scratchSpace;
   private final long heapLimitBytes;
   private final List<StoredRun> runs = new ArrayList<>();
@@ -150,7 +157,14 @@ final class ExchangeSpool implements AutoCloseable {
                 .boxed()
                 .flatMap(partition -> runs.stream().map(run -> run.slicePartition(partition)))
                 .iterator();
+    long sliceCount = (long) partitionCount * runs.size();
     try {
+      if (sliceCount <= Math.min(MAXIMUM_SLICE_COUNT, sizeBytes.get() / MINIMUM_SLICE_BYTES)) {
+        List<ByteBuffer> buffers = new ArrayList<>();
+        slices.forEach(buffers::add);
+        buffers.removeIf(buffer -> !buffer.hasRemaining());
+        return Payload.of(buffers);
+      }
       if (sizeBytes.get() <= heapLimitBytes) {
         ByteBuffer content = ByteBuffer.allocate(sizeBytes.intValue());
         slices.forEach(content::put);

@@ -61,9 +61,12 @@ final class StringColumnBuffer extends ColumnBuffer {
     blockEntries = ensureCapacity(blockEntries, rowCount);
     blockIndexes = ensureCapacity(blockIndexes, dictionary.getCount());
     long[] indexes = context.reserveNumbers(rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      indexes[index] = entries[rows[start + index]];
+    }
     int entryCount = 0;
     for (int index = 0; index < rowCount; index++) {
-      int entry = entries[rows[start + index]];
+      int entry = (int) indexes[index];
       if (blockIndexes[entry] == 0) {
         blockEntries[entryCount++] = entry;
         blockIndexes[entry] = entryCount;

@@ -103,15 +103,17 @@ final class StringDictionary {
   private long copyToHeap(long address, int length) {
     byte[] bytes = heap.reserveBytes(length);
     int lastOffset = heap.getSize() + length - Long.BYTES;
-    NativeMemory.copyToArray(address, bytes, heap.getSize(), length);
-    long hash = 0;
+    long source = address - heap.getSize();
+    long hash = length;
     for (int offset = heap.getSize(); offset < lastOffset; offset += Long.BYTES) {
-      hash +=
-          ColumnBuffer.combineHash(
-              (offset - lastOffset) * 0x9e3779b97f4a7c15L,
-              (long) BlockOutput.LONGS.get(bytes, offset));
+      long word = NativeMemory.readWord(source + offset);
+      BlockOutput.LONGS.set(bytes, offset, word);
+      hash = (hash ^ word) * 0x9e3779b97f4a7c15L;
+      hash ^= hash >>> 29;
     }
-    return ColumnBuffer.combineHash(hash, (long) BlockOutput.LONGS.get(bytes, lastOffset));
+    long lastWord = NativeMemory.readWord(source + lastOffset);
+    BlockOutput.LONGS.set(bytes, lastOffset, lastWord);
+    return ColumnBuffer.combineHash(hash, lastWord);
   }
 
   private boolean equalsCopy(int entry, int length) {
@@ -129,25 +131,43 @@ final class StringDictionary {
    * Writes the lengths of the first {@code entryCount} of {@code entries}, and then their bytes.
    */
   void encodeEntries(int[] entries, int entryCount, BlockOutput output, CodecContext context) {
-    long[] lengths = context.reserveNumbers(entryCount);
-    BlockOutput text = context.reserveText();
+    // A loop without branches lets the processor overlap the cache misses.
+    long[] lengths = context.reserveNumbers(2 * entryCount);
+    long sizeBytes = 0;
     for (int index = 0; index < entryCount; index++) {
-      long first = words[2 * entries[index]];
-      long second = words[2 * entries[index] + 1];
-      int length = (int) first;
-      lengths[index] = length;
-      if (length <= MAXIMUM_INLINE_BYTES) {
-        byte[] bytes = text.reserveBytes(length);
-        BlockOutput.INTS.set(bytes, text.getSize(), (int) (first >>> 32));
-        BlockOutput.LONGS.set(bytes, text.getSize() + Integer.BYTES, second);
-        text.setSize(text.getSize() + length);
-      } else {
-        text.writeBytes(heap.getBytes(), (int) second, length);
-      }
+      lengths[index] = words[2 * entries[index]];
+      lengths[entryCount + index] = words[2 * entries[index] + 1];
+      sizeBytes += (int) lengths[index];
     }
+    BlockOutput text = context.reserveText();
+    byte[] bytes = text.reserveBytes(Math.toIntExact(sizeBytes));
+    int position = 0;
+    for (int index = 0; index < entryCount; index++) {
+      copyString(lengths[index], lengths[entryCount + index], bytes, position);
+      lengths[index] = (int) lengths[index];
+      position += (int) lengths[index];
+    }
+    text.setSize(position);
     output.writeVarint(entryCount);
     output.writeNumbers(lengths, entryCount);
     context.writeCompressed(text, output);
+  }
+
+  /** Copies whole words, so it may overwrite the padding after the string. */
+  private void copyString(long first, long second, byte[] target, int position) {
+    int length = (int) first;
+    if (length <= MAXIMUM_INLINE_BYTES) {
+      BlockOutput.INTS.set(target, position, (int) (first >>> 32));
+      BlockOutput.LONGS.set(target, position + Integer.BYTES, second);
+      return;
+    }
+    byte[] source = heap.getBytes();
+    for (long offset = 0; offset < length; offset += Long.BYTES) {
+      BlockOutput.LONGS.set(
+          target,
+          position + (int) offset,
+          (long) BlockOutput.LONGS.get(source, (int) (second + offset)));
+    }
   }
 
   /** Appends the entries that {@link #encodeEntries} wrote. */
