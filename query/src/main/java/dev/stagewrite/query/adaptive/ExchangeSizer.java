@@ -33,6 +33,9 @@ public record ExchangeSizer(SizingSettings settings) {
   /** With this many batches for each slot, most fetches overlap an earlier batch's computation. */
   private static final int OVERLAP_ROUND_COUNT = 4;
 
+  /** Batches are not divided for overlap if their stage would then send more requests. */
+  private static final int MAXIMUM_OVERLAP_READ_COUNT = 2_000_000;
+
   /** The usual ratio of decoded to stored bytes. */
   static final int COMPRESSION_RATIO = 4;
 
@@ -82,7 +85,9 @@ public record ExchangeSizer(SizingSettings settings) {
       long roundCount =
           Math.max(
               divideUp(requiredCount, slotCount),
-              Math.min(OVERLAP_ROUND_COUNT, 2 * sizeBytes / USUAL_BATCH_BYTES / slotCount));
+              Math.min(
+                  Math.min(OVERLAP_ROUND_COUNT, MAXIMUM_OVERLAP_READ_COUNT / reads / slotCount),
+                  2 * sizeBytes / USUAL_BATCH_BYTES / slotCount));
       count =
           Math.max(
               requiredCount,
