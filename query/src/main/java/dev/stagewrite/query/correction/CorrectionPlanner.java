@@ -28,7 +28,6 @@ import dev.stagewrite.query.plan.RemovalSink;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
-import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -297,7 +296,7 @@ public final class CorrectionPlanner {
                       StagewriteException.ofInvalidInput(
                           "Key column '%s' is not in table %s; expected one of %s",
                           name, request.table(), baseColumns.stream().map(Column::name).toList()));
-      if (keys.contains(key) || !SqlType.parse(key.type()).getChildren().isEmpty()) {
+      if (keys.contains(key) || !key.type().getChildren().isEmpty()) {
         throw StagewriteException.ofInvalidInput(
             "Key column '%s' of type %s is repeated, or is a struct, list or map",
             name, key.type());

@@ -86,7 +86,7 @@ public record RowCondition(String sql) {
     // DuckDB has no CASE of every nested type.
     int checkedIndex =
         IntStream.range(0, resultColumns.size())
-            .filter(index -> SqlType.parse(resultColumns.get(index).type()).getChildren().isEmpty())
+            .filter(index -> resultColumns.get(index).type().getChildren().isEmpty())
             .findFirst()
             .orElse(0);
     for (int index = 0; index < resultColumns.size(); index++) {
@@ -100,7 +100,7 @@ public record RowCondition(String sql) {
       String storedName = Sql.quoteIdentifier(stored.name());
       aliases.add(alias);
       storedValues.add("CAST(%s AS %s) AS %s".formatted(alias, stored.type(), storedName));
-      String value = SqlType.parse(column.type()).equals(SqlType.NULL) ? storedName : alias;
+      String value = column.type().equals(SqlType.NULL) ? storedName : alias;
       outputs.add(
           (index == checkedIndex
                   ? "CASE WHEN %s THEN %s ELSE error(%s || coalesce(%s::VARCHAR, 'NULL')) END"

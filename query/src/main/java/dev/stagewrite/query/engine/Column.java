@@ -1,7 +1,14 @@
 package dev.stagewrite.query.engine;
 
+import dev.stagewrite.query.type.SqlType;
+
 /** A column's name and DuckDB type. */
-public record Column(String name, String type) {
+public record Column(String name, SqlType type) {
   /** The most digits that a decimal has in DuckDB and in Iceberg. */
   public static final int MAXIMUM_DECIMAL_PRECISION = 38;
+
+  /** Parses {@code typeSql} as the column's type. */
+  public Column(String name, String typeSql) {
+    this(name, SqlType.parse(typeSql));
+  }
 }

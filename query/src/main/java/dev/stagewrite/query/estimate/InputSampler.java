@@ -156,10 +156,10 @@ public final class InputSampler {
   /** Returns the number of integers or dates between the bounds; infinity for other types. */
   private static double countValues(Column column, ValueRange range) {
     double span = ColumnEstimate.measureSpan(range);
-    return switch (column.type()) {
-      case "BOOLEAN" -> 2;
-      case "TINYINT", "SMALLINT", "INTEGER", "BIGINT" -> span + 1;
-      case "DATE" -> span / Estimator.SECONDS_PER_DAY + 1;
+    return switch (column.type().getKind()) {
+      case BOOLEAN -> 2;
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> span + 1;
+      case DATE -> span / Estimator.SECONDS_PER_DAY + 1;
       default -> Double.POSITIVE_INFINITY;
     };
   }

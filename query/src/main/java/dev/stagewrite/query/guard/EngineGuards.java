@@ -6,6 +6,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -33,7 +34,8 @@ public final class EngineGuards {
   /** As above, with the guards for the types among {@code inputColumns}. */
   public static String rewriteSql(Engine engine, String sql, Collection<Column> inputColumns) {
     boolean hasNanoseconds =
-        inputColumns.stream().anyMatch(column -> column.type().contains("_NS"));
+        inputColumns.stream()
+            .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
     SyntaxTrees trees = new SyntaxTrees(engine);
     ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
     QueryGuards queryGuards = new QueryGuards(trees);

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -52,10 +53,10 @@ public final class UtcRewriter {
     INTERVAL,
     UNKNOWN;
 
-    static Kind ofType(String type) {
-      return type.matches("TIMESTAMPTZ|TIMESTAMP WITH TIME ZONE")
+    static Kind ofType(SqlType type) {
+      return type.equals(SqlType.TIMESTAMPTZ)
           ? INSTANT
-          : type.equals("INTERVAL") ? INTERVAL : UNKNOWN;
+          : type.getKind() == SqlType.Kind.INTERVAL ? INTERVAL : UNKNOWN;
     }
   }
 
@@ -104,7 +105,7 @@ public final class UtcRewriter {
     if (hasType(node, "COLUMN_REF")) {
       return findColumnKind(getColumnName(node));
     } else if (hasType(node, "OPERATOR_CAST")) {
-      return Kind.ofType(node.at("/type_expr/type_name").asText());
+      return Kind.ofType(SqlType.parse(node.at("/type_expr/type_name").asText()));
     } else if (hasType(node, "OPERATOR_COALESCE")) {
       return findKind(node.at("/children/0"));
     } else if (function.matches(SELECTING_FUNCTIONS) && !node.path("export_state").asBoolean()) {

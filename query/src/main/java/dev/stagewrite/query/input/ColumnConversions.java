@@ -46,7 +46,7 @@ final class ColumnConversions {
   private record Representation(String name, List<SchemaElement> elements, String expression) {}
 
   ColumnConversions(List<Column> columns) {
-    columns.forEach(column -> typesByName.put(column.name(), SqlType.parse(column.type())));
+    columns.forEach(column -> typesByName.put(column.name(), column.type()));
   }
 
   /** Returns the names of the fetched columns, in order. */

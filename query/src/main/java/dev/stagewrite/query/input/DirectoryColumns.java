@@ -79,7 +79,7 @@ public final class DirectoryColumns {
   /** Returns the columns, outermost directory first. */
   public List<Column> getColumns() {
     return columnsByFoldedName.values().stream()
-        .map(column -> new Column(column.name(), column.type().toString()))
+        .map(column -> new Column(column.name(), column.type()))
         .toList();
   }
 

@@ -7,10 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoreFileIo;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,12 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.apache.avro.AvroRuntimeException;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -58,6 +51,8 @@ public final class IcebergSource implements InputSource {
           "split_offsets",
           "key_metadata");
 
+  private static final List<String> RANGE_MANIFEST_COLUMNS =
+      List.of("file_path", "record_count", "null_value_counts", "lower_bounds", "upper_bounds");
   private static final List<String> FILTERED_MANIFEST_COLUMNS =
       Stream.concat(
               MANIFEST_COLUMNS.stream(),
@@ -121,9 +116,7 @@ public final class IcebergSource implements InputSource {
                 column ->
                     keepsNanoseconds
                         ? column
-                        : new Column(
-                            column.name(),
-                            SqlTypes.removeNanoseconds(SqlType.parse(column.type())).toString()))
+                        : new Column(column.name(), SqlTypes.removeNanoseconds(column.type())))
             .toList();
     if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
         < columns.size()) {
@@ -167,7 +160,7 @@ public final class IcebergSource implements InputSource {
             .toList();
     // 0.0 and -0.0 are one key in SQL and two partitions.
     return columns.stream()
-        .filter(column -> !SqlType.parse(column.type()).isFloatingPoint())
+        .filter(column -> !column.type().isFloatingPoint())
         .map(Column::name)
         .filter(
             column ->
@@ -246,25 +239,15 @@ public final class IcebergSource implements InputSource {
         .parallelism()
         .forEach(
             manifests,
-            manifest -> {
-              try (ManifestReader<DataFile> reader =
-                  ManifestFiles.read(manifest, fileIo, metadata.specsById())
-                      .select(
-                          List.of(
-                              "file_path",
-                              "record_count",
-                              "null_value_counts",
-                              "lower_bounds",
-                              "upper_bounds"))) {
-                reader.forEach(
+            manifest ->
+                snapshotManifests.readDataFiles(
+                    manifest,
+                    metadata.specsById(),
+                    RANGE_MANIFEST_COLUMNS,
                     file ->
                         ranges.put(
                             parseLocation(file.location()),
-                            IcebergFilters.getIntegerRange(file, field)));
-              } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-                throw SnapshotManifests.createManifestException(manifest, e);
-              }
-            });
+                            IcebergFilters.getIntegerRange(file, field))));
     return ranges;
   }
 
@@ -289,55 +272,47 @@ public final class IcebergSource implements InputSource {
     Evaluator partitionEvaluator =
         new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter));
     InclusiveMetricsEvaluator metricsEvaluator = new InclusiveMetricsEvaluator(schema, filter);
-    long fileCount = 0;
-    try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(manifest, fileIo, specs)
-            .select(
-                filter.op() == Expression.Operation.TRUE
-                    ? MANIFEST_COLUMNS
-                    : FILTERED_MANIFEST_COLUMNS)) {
-      for (DataFile file : reader) {
-        fileCount++;
-        boolean hasDateBounds =
-            metadata.formatVersion() >= 3 && IcebergFilters.hasDateBounds(file, schema);
-        if (!partitionEvaluator.eval(file.partition())
-            || (!hasDateBounds && !metricsEvaluator.eval(file))) {
-          continue;
-        }
-        if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
-          throw StagewriteException.ofInvalidInput(
-              "Data file %s of table %s is not unencrypted Parquet, the only supported format",
-              file.location(), location);
-        }
-        Map<String, @Nullable String> values =
-            identityColumns.isEmpty() ? Map.of() : new TreeMap<>();
-        identityColumns.forEach(
-            (index, column) ->
-                values.put(
-                    column,
-                    IcebergTypes.formatValue(
-                        schema.findType(column), file.partition().get(index, Object.class))));
-        Location fileLocation = parseLocation(file.location());
-        bucketRecorder.accept(fileLocation, file.partition());
-        files.add(
-            new SequencedFile(
-                Objects.requireNonNullElse(file.dataSequenceNumber(), 0L),
-                new InputFile(
-                    fileLocation,
-                    file.fileSizeInBytes(),
-                    null,
-                    values,
-                    null,
-                    null,
-                    Objects.requireNonNullElse(file.splitOffsets(), List.of()),
-                    null,
-                    deletes == null ? null : deletes.findDeletes(file.location()))));
-      }
-      SnapshotManifests.checkFileCount(manifest, fileCount);
-      return files;
-    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
-      throw SnapshotManifests.createManifestException(manifest, e);
-    }
+    snapshotManifests.readDataFiles(
+        manifest,
+        specs,
+        filter.op() == Expression.Operation.TRUE ? MANIFEST_COLUMNS : FILTERED_MANIFEST_COLUMNS,
+        file -> {
+          boolean hasDateBounds =
+              metadata.formatVersion() >= 3 && IcebergFilters.hasDateBounds(file, schema);
+          if (!partitionEvaluator.eval(file.partition())
+              || (!hasDateBounds && !metricsEvaluator.eval(file))) {
+            return;
+          }
+          if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
+            throw StagewriteException.ofInvalidInput(
+                "Data file %s of table %s is not unencrypted Parquet, the only supported format",
+                file.location(), location);
+          }
+          Map<String, @Nullable String> values =
+              identityColumns.isEmpty() ? Map.of() : new TreeMap<>();
+          identityColumns.forEach(
+              (index, column) ->
+                  values.put(
+                      column,
+                      IcebergTypes.formatValue(
+                          schema.findType(column), file.partition().get(index, Object.class))));
+          Location fileLocation = parseLocation(file.location());
+          bucketRecorder.accept(fileLocation, file.partition());
+          files.add(
+              new SequencedFile(
+                  Objects.requireNonNullElse(file.dataSequenceNumber(), 0L),
+                  new InputFile(
+                      fileLocation,
+                      file.fileSizeInBytes(),
+                      null,
+                      values,
+                      null,
+                      null,
+                      Objects.requireNonNullElse(file.splitOffsets(), List.of()),
+                      null,
+                      deletes == null ? null : deletes.findDeletes(file.location()))));
+        });
+    return files;
   }
 
   /**

@@ -23,7 +23,7 @@ final class IcebergTypes {
 
   static List<Column> toColumns(Schema schema) {
     return schema.columns().stream()
-        .map(field -> new Column(field.name(), toSqlType(field).toString()))
+        .map(field -> new Column(field.name(), toSqlType(field)))
         .toList();
   }
 

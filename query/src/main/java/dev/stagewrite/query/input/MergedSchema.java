@@ -42,9 +42,7 @@ final class MergedSchema {
     groups.forEach(
         (key, group) ->
             columns.put(
-                key,
-                new Column(
-                    group.get(0).node().name(), mergeColumn(group, keepsNanoseconds).toString())));
+                key, new Column(group.get(0).node().name(), mergeColumn(group, keepsNanoseconds))));
   }
 
   private SqlType mergeColumn(List<StoredColumn> group, boolean keepsNanoseconds) {

@@ -39,7 +39,7 @@ record MonotonicTerm(
   }
 
   static MonotonicTerm ofColumn(Column column) {
-    return new MonotonicTerm(column, SqlType.parse(column.type()), interval -> interval, false);
+    return new MonotonicTerm(column, column.type(), interval -> interval, false);
   }
 
   /**
@@ -52,7 +52,7 @@ record MonotonicTerm(
         intervals.add(Interval.ofClosed(null, getYearStart(BigDecimal.valueOf(2))));
       }
       return new RowPredicate.Membership(
-          column, SqlType.parse(column.type()), ValueSet.of(intervals, values.hasNull()));
+          column, column.type(), ValueSet.of(intervals, values.hasNull()));
     } catch (DateTimeException | ArithmeticException e) {
       // A limit lies beyond all dates.
       return RowPredicate.ofTrue();

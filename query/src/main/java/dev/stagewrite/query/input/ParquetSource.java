@@ -237,7 +237,7 @@ public final class ParquetSource implements InputSource {
     for (Column column : getColumns()) {
       if (columnNames.contains(column.name())) {
         schema.checkReadable(column.name());
-        findPartialPaths(column.name(), SqlType.parse(column.type()), totalCount, countsByPath)
+        findPartialPaths(column.name(), column.type(), totalCount, countsByPath)
             .forEach(
                 (path, count) ->
                     partialColumns.add(new PartialColumn(name, path, count, totalCount)));

@@ -83,9 +83,7 @@ public record PinnedInput(
   /** Returns the struct of all columns. */
   public SqlType toRowType() {
     return SqlType.ofStruct(
-        columns.stream()
-            .map(column -> new SqlType.Field(column.name(), SqlType.parse(column.type())))
-            .toList());
+        columns.stream().map(column -> new SqlType.Field(column.name(), column.type())).toList());
   }
 
   /** Returns the value of a column in the files that lack it. */

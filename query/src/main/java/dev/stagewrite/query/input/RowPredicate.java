@@ -66,7 +66,7 @@ public sealed interface RowPredicate {
     if (column == null) {
       return ofTrue();
     }
-    SqlType type = SqlType.parse(column.type());
+    SqlType type = column.type();
     List<Object> constants = new ArrayList<>();
     for (String text : filter.values()) {
       Object value = ValueText.parseValue(type, text);

@@ -7,13 +7,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
@@ -22,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The manifests of a snapshot that have live files, checked against the counts in its metadata. */
 final class SnapshotManifests {
+  /** More decoding threads would starve the JIT compiler of a new process (journal/pruning.md). */
+  private static final Semaphore DECODING_PERMITS =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
   private final FileIO fileIo;
@@ -72,7 +81,8 @@ final class SnapshotManifests {
     }
   }
 
-  static StagewriteException createManifestException(ManifestFile manifest, Exception cause) {
+  private static StagewriteException createManifestException(
+      ManifestFile manifest, Exception cause) {
     return new StagewriteException(
         ErrorCode.INVALID_INPUT,
         "Cannot read manifest " + manifest.path() + ": " + cause.getMessage(),
@@ -114,7 +124,31 @@ final class SnapshotManifests {
     }
   }
 
-  static void checkFileCount(ManifestFile manifest, long fileCount) {
+  /** Passes the {@code columnNames} of each live entry to {@code action}. */
+  void readDataFiles(
+      ManifestFile manifest,
+      Map<Integer, PartitionSpec> specs,
+      List<String> columnNames,
+      Consumer<DataFile> action) {
+    try (ManifestReader<DataFile> reader =
+        ManifestFiles.read(manifest, fileIo, specs).select(columnNames)) {
+      long fileCount = 0;
+      DECODING_PERMITS.acquireUninterruptibly();
+      try {
+        for (DataFile file : reader) {
+          fileCount++;
+          action.accept(file);
+        }
+      } finally {
+        DECODING_PERMITS.release();
+      }
+      checkFileCount(manifest, fileCount);
+    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+      throw createManifestException(manifest, e);
+    }
+  }
+
+  private static void checkFileCount(ManifestFile manifest, long fileCount) {
     checkFileCount(manifest.path(), fileCount, countLiveFiles(List.of(manifest)));
   }
 

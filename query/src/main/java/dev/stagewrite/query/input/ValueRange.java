@@ -25,8 +25,8 @@ public record ValueRange(
   static final long SECONDS_PER_DAY = 86_400;
 
   /** Returns the range of a column whose only value is the cast of {@code text} to its type. */
-  static ValueRange ofConstant(String type, @Nullable String text) {
-    Object value = text == null ? null : ValueText.parseValue(SqlType.parse(type), text);
+  static ValueRange ofConstant(SqlType type, @Nullable String text) {
+    Object value = text == null ? null : ValueText.parseValue(type, text);
     return text == null ? ALL_NULL : new ValueRange(value, value, false, true);
   }
 

@@ -3,6 +3,7 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.type.SqlType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,13 +44,12 @@ public record QueryResult(
         columns, rows.subList(0, Math.min(rowLimit, rows.size())), rows.size() > rowLimit);
   }
 
-  private static Object parseValue(String type, String text) {
-    return switch (type) {
-      case "BOOLEAN" -> Boolean.valueOf(text);
-      case "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER" ->
-          Long.valueOf(text);
-      case "UBIGINT", "HUGEINT", "UHUGEINT" -> new BigInteger(text);
-      case "FLOAT", "DOUBLE" ->
+  private static Object parseValue(SqlType type, String text) {
+    return switch (type.getKind()) {
+      case BOOLEAN -> Boolean.valueOf(text);
+      case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER -> Long.valueOf(text);
+      case UBIGINT, HUGEINT, UHUGEINT -> new BigInteger(text);
+      case FLOAT, DOUBLE ->
           text.endsWith("nan") || text.endsWith("inf") ? text : Double.valueOf(text);
       default -> text;
     };

@@ -38,10 +38,7 @@ public record RowChecksum(long rowCount, long hashSum) {
               + column.type()
               + ")";
       // The hash of a nested value alone does not tell NULL from an empty list.
-      values.add(
-          column.type().matches("(?s)(STRUCT|MAP)\\(.*|.*\\[]")
-              ? value + " IS NULL, " + value
-              : value);
+      values.add(!column.type().getChildren().isEmpty() ? value + " IS NULL, " + value : value);
     }
     // hash() adds its last argument by XOR, so the outer call is needed to mix it.
     return engine

@@ -11,6 +11,7 @@ import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.With;
+import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -72,7 +73,7 @@ final class EnumCandidates {
         candidates.put(
             scan.viewName(),
             scan.input().columns().stream()
-                .filter(column -> column.type().equals("VARCHAR"))
+                .filter(column -> column.type().equals(SqlType.VARCHAR))
                 .map(Column::name)
                 .filter(name -> scan.columns().contains(name) && !unsafeNames.contains(name))
                 .collect(Collectors.toCollection(TreeSet::new)));

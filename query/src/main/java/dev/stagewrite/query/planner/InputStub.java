@@ -7,6 +7,8 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.estimate.Estimator;
 import dev.stagewrite.query.input.ValueRange;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlType.Kind;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,8 +34,8 @@ import org.apache.parquet.format.Util;
  * and integer bounds, from which DuckDB orders joins. Its rows are never read.
  */
 final class InputStub {
-  private static final Set<String> BOUNDED_TYPES =
-      Set.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "DATE");
+  private static final Set<Kind> BOUNDED_TYPES =
+      Set.of(Kind.TINYINT, Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DATE);
 
   /** Files of one row of NULLs, by their select list. Writing one takes DuckDB 3 ms. */
   private static final Cache<String, byte[]> TEMPLATES =
@@ -75,7 +77,7 @@ final class InputStub {
   }
 
   private static Statistics createStatistics(Column column, ValueRange range) {
-    if (BOUNDED_TYPES.contains(column.type())
+    if (BOUNDED_TYPES.contains(column.type().getKind())
         && range.lower() instanceof BigDecimal lower
         && range.upper() instanceof BigDecimal upper) {
       return new Statistics()
@@ -87,10 +89,11 @@ final class InputStub {
 
   private static byte[] encodeBound(Column column, BigDecimal bound) {
     long value =
-        bound.longValue() / (column.type().equals("DATE") ? (long) Estimator.SECONDS_PER_DAY : 1);
+        bound.longValue()
+            / (column.type().equals(SqlType.DATE) ? (long) Estimator.SECONDS_PER_DAY : 1);
     return Arrays.copyOf(
         ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(value).array(),
-        column.type().equals("BIGINT") ? Long.BYTES : Integer.BYTES);
+        column.type().equals(SqlType.BIGINT) ? Long.BYTES : Integer.BYTES);
   }
 
   private static byte[] rewriteFooter(byte[] content, PlanningInput input) throws IOException {

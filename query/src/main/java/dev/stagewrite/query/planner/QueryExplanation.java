@@ -2,7 +2,6 @@ package dev.stagewrite.query.planner;
 
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.StageDefinition;
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.plan.InputReport;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.StageSummary;
@@ -24,7 +23,7 @@ public record QueryExplanation(
     int mapBatchCount,
     List<StageSummary> stages,
     List<InputReport.InputSummary> inputs,
-    List<Column> schema,
+    List<OutputColumn> schema,
     Map<String, Set<String>> columnsRead,
     List<String> warnings) {
 
@@ -52,9 +51,12 @@ public record QueryExplanation(
         stages,
         plan.report().inputs(),
         definition.definition().parseSpec().schema().columns().stream()
-            .map(field -> new Column(field.name(), field.type().toString()))
+            .map(field -> new OutputColumn(field.name(), field.type().toString()))
             .toList(),
         columnsRead,
         plan.report().warnings());
   }
+
+  /** A column of the result, with its Iceberg type. */
+  public record OutputColumn(String name, String type) {}
 }

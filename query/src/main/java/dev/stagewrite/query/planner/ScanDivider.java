@@ -11,6 +11,7 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.type.SqlType.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,11 +30,11 @@ import java.util.stream.IntStream;
 
 /** Divides scans into batches: in any way, or by a key that the inputs' layout keeps together. */
 final class ScanDivider {
-  private static final Set<String> RANGE_KEY_TYPES = Set.of("SMALLINT", "INTEGER", "BIGINT");
+  private static final Set<Kind> RANGE_KEY_TYPES = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
 
   /** The types of which equal values have one text as partition values, in every kind of input. */
-  private static final Set<String> SHARED_PARTITION_TYPES =
-      Set.of("SMALLINT", "INTEGER", "BIGINT", "VARCHAR", "DATE");
+  private static final Set<Kind> SHARED_PARTITION_TYPES =
+      Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.VARCHAR, Kind.DATE);
 
   /** The number of files whose footers decide whether all footers are worth reading. */
   private static final int SAMPLE_FILE_COUNT = 64;
@@ -182,12 +183,13 @@ final class ScanDivider {
       return scan.source().findBucket(file, column);
     }
 
-    String getType() {
+    Kind getType() {
       return scan.input().columns().stream()
           .filter(candidate -> candidate.name().equals(column))
           .findFirst()
           .orElseThrow()
-          .type();
+          .type()
+          .getKind();
     }
   }
 
@@ -197,7 +199,7 @@ final class ScanDivider {
             .allMatch(
                 keyed ->
                     keyed.scan().source().getPartitionColumns().contains(keyed.column())
-                        && !Set.of("FLOAT", "DOUBLE").contains(keyed.getType())
+                        && !Set.of(Kind.FLOAT, Kind.DOUBLE).contains(keyed.getType())
                         && (scans.size() == 1 || SHARED_PARTITION_TYPES.contains(keyed.getType())))
         ? Optional.of(
             groupFiles(

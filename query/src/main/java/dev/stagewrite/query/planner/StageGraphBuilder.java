@@ -168,7 +168,8 @@ final class StageGraphBuilder {
   private List<ExchangeColumn> describeColumns(String sql) {
     List<Column> columns = context.engine().describeQuery(sql);
     if (!context.statement().hasCollation()
-        && columns.stream().noneMatch(column -> column.type().contains("AGGREGATE_STATE"))) {
+        && columns.stream()
+            .noneMatch(column -> column.type().toString().contains("AGGREGATE_STATE"))) {
       return columns.stream().map(ExchangeColumn::of).toList();
     }
     // DESCRIBE omits collations and the functions of aggregate states. An empty result has them.

@@ -10,7 +10,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A DuckDB type. Its string and JSON forms are SQL text, and equal types have equal text. */
+/**
+ * A DuckDB type. Its string and JSON forms are SQL text; for a parsed nested type, the text that
+ * was parsed.
+ */
 public final class SqlType {
   public static final SqlType NULL = of(Kind.NULL);
   public static final SqlType BOOLEAN = of(Kind.BOOLEAN);
@@ -86,7 +89,10 @@ public final class SqlType {
   /** Parses a type as {@code DESCRIBE} prints it. Unknown text gives {@link Kind#OTHER}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static SqlType parse(String text) {
-    return SqlTypeParser.parseType(text);
+    SqlType type = SqlTypeParser.parseType(text);
+    return type.children.isEmpty()
+        ? type
+        : new SqlType(type.kind, text, type.parameters, type.children);
   }
 
   /** Returns the type of a {@code kind} that has no parameters. */
@@ -231,12 +237,16 @@ public final class SqlType {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof SqlType type && sql.equals(type.sql);
+    return other instanceof SqlType type
+        && kind == type.kind
+        && parameters.equals(type.parameters)
+        && children.equals(type.children)
+        && (!children.isEmpty() || sql.equals(type.sql));
   }
 
   @Override
   public int hashCode() {
-    return sql.hashCode();
+    return children.isEmpty() ? sql.hashCode() : children.hashCode();
   }
 
   @JsonValue

@@ -23,7 +23,7 @@ final class SqlTypeParser {
   private SqlTypeParser() {}
 
   static SqlType parseType(String text) {
-    if (text.endsWith("]")) {
+    if (text.endsWith("]") && text.substring(text.lastIndexOf('[') + 1).matches("[0-9]{0,9}]")) {
       int start = text.lastIndexOf('[');
       String length = text.substring(start + 1, text.length() - 1);
       SqlType element = parseType(text.substring(0, start));
@@ -42,6 +42,9 @@ final class SqlTypeParser {
             SqlType.ofText(Kind.OTHER, text);
         default -> SqlType.of(kind);
       };
+    }
+    if (!text.endsWith(")")) {
+      return SqlType.ofText(Kind.OTHER, text);
     }
     List<String> arguments = splitAtTopLevel(text.substring(start + 1, text.lastIndexOf(')')), ',');
     return switch (kind) {

@@ -157,7 +157,7 @@ class CsvInputTest extends InputTestBase {
             openCsv(
                     "count,phone,long_id,code,flag,time,rate\n-1,+4912,12345678901234567890,1F5,TRUE,2027-01-01T10:00:00Z,0.125\n2,+4913,1,2E7,false,2027-01-01 10:00:00+02,1.125")
                 .getColumns())
-        .extracting(Column::type)
+        .extracting(column -> column.type().toString())
         .containsExactly(
             "BIGINT",
             "VARCHAR",
@@ -210,7 +210,7 @@ class CsvInputTest extends InputTestBase {
   @Test
   void keepsNumbersThatADoubleWouldChange() {
     assertThat(openCsv("huge,long,usual\n1e+999,1." + "1".repeat(40) + ",1.5e-3\n").getColumns())
-        .extracting(Column::type)
+        .extracting(column -> column.type().toString())
         .containsExactly("VARCHAR", "VARCHAR", "DOUBLE");
   }
 

@@ -106,7 +106,7 @@ class ParquetInputTest extends InputTestBase {
         "SELECT 'x' AS added, 0.125::DECIMAL(4,3) AS PRICE, 5000000000 AS id, [{'c': 'y', 'a, b)': 5000000000}] AS items, MAP {2: 0.1::DOUBLE} AS weights");
     PinnedInput input = fixture.openInput("in").pinInput(List.of());
     assertThat(input.columns())
-        .extracting(Column::type)
+        .extracting(column -> column.type().toString())
         .containsExactly(
             "BIGINT",
             "DECIMAL(6,3)",

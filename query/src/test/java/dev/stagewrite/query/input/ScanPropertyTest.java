@@ -12,6 +12,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFilter.Operator;
 import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.type.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -114,7 +115,7 @@ class ScanPropertyTest extends InputTestBase {
           scan.filters(),
           () -> {
             assertThat(fixture.engine.describeQuery(scan.formatSelect()))
-                .filteredOn(column -> column.type().startsWith("ENUM"))
+                .filteredOn(column -> column.type().getKind() == SqlType.Kind.ENUM)
                 .extracting(Column::name)
                 .containsExactly("few", "two_bytes");
             assertThat(

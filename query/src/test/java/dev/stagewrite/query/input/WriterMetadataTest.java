@@ -3,7 +3,7 @@ package dev.stagewrite.query.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.flatbuffers.FlatBufferBuilder;
-import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.engine.Column;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -213,11 +213,8 @@ class WriterMetadataTest extends InputTestBase {
             .collect(Collectors.joining(", ", "SELECT ", ""));
     fixture.writeParquet("in.parquet", sql);
     assertThat(fixture.openInput("in.parquet").getColumns())
-        .map(column -> SqlType.parse(column.type()))
-        .isEqualTo(
-            fixture.engine.describeQuery(sql).stream()
-                .map(column -> SqlType.parse(column.type()))
-                .toList());
+        .map(Column::type)
+        .isEqualTo(fixture.engine.describeQuery(sql).stream().map(Column::type).toList());
     assertThat(fixture.readRows("in.parquet")).isEqualTo(fixture.queryRows(sql));
   }
 }

@@ -114,7 +114,7 @@ class OutputTypesTest {
         files = fixture.encodeFiles(sql);
       } catch (StagewriteException e) {
         assertThat(e).hasMessageStartingWith("Column '" + column.name());
-        assertThat(column.type())
+        assertThat(column.type().toString())
             .containsPattern(
                 "HUGEINT|BIGNUM|TIME|DATE|INTERVAL|BIT|UNION|GEOMETRY|VARIANT|TUPLE|^STRUCT(\\(\\))?$");
         continue;

@@ -10,11 +10,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.execution.Batch;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.plan.QueryPlan;
@@ -123,7 +123,9 @@ class QueryJobTest {
     assertThat(explanation.stages()).extracting(StageSummary::batchCount).containsExactly(3, null);
     assertThat(explanation.stages().get(1).dependencies()).containsExactly(0);
     assertThat(explanation.schema())
-        .containsExactly(new Column("k", "long"), new Column("w", "long"));
+        .containsExactly(
+            new QueryExplanation.OutputColumn("k", "long"),
+            new QueryExplanation.OutputColumn("w", "long"));
     assertThat(explanation.columnsRead())
         .isEqualTo(Map.of("e", Set.of("k"), "r", Set.of("k", "w")));
     assertThat(fixture.getStore().getObjects()).hasSize(objectCount);

@@ -27,7 +27,7 @@ class SqlTypeTest {
           .forEach(
               (text, expectedKind) -> {
                 List<Column> expected = engine.describeQuery("SELECT NULL::" + text + " AS c");
-                SqlType type = SqlType.parse(expected.get(0).type());
+                SqlType type = expected.get(0).type();
                 assertThat(type.getKind()).isEqualTo(expectedKind);
                 assertThat(engine.describeQuery("SELECT NULL::" + type + " AS c"))
                     .isEqualTo(expected);
