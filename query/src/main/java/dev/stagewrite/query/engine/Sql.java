@@ -1,5 +1,6 @@
 package dev.stagewrite.query.engine;
 
+import dev.stagewrite.query.type.SqlTypes;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -9,7 +10,7 @@ public final class Sql {
 
   /** Returns {@code name} as a quoted identifier. */
   public static String quoteIdentifier(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
+    return SqlTypes.quoteName(name);
   }
 
   /** Returns {@code text} as a string literal. */

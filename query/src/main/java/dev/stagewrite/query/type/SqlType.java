@@ -2,7 +2,6 @@ package dev.stagewrite.query.type;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.stagewrite.query.engine.Sql;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * was parsed.
  */
 public final class SqlType {
+  /** The most digits that a decimal has in DuckDB and in Iceberg. */
+  public static final int MAXIMUM_DECIMAL_PRECISION = 38;
+
   public static final SqlType NULL = of(Kind.NULL);
   public static final SqlType BOOLEAN = of(Kind.BOOLEAN);
   public static final SqlType INTEGER = of(Kind.INTEGER);
@@ -154,7 +156,7 @@ public final class SqlType {
   static SqlType ofFields(Kind kind, List<Field> fields) {
     String sql =
         fields.stream()
-            .map(field -> Sql.quoteIdentifier(field.name()) + " " + field.type())
+            .map(field -> SqlTypes.quoteName(field.name()) + " " + field.type())
             .collect(Collectors.joining(", ", kind + "(", ")"));
     return new SqlType(kind, sql, List.of(), fields);
   }

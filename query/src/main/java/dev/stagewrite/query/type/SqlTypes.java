@@ -1,6 +1,5 @@
 package dev.stagewrite.query.type;
 
-import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType.Field;
 import dev.stagewrite.query.type.SqlType.Kind;
 import java.util.LinkedHashMap;
@@ -101,7 +100,7 @@ public final class SqlTypes {
         scale
             + Math.max(
                 left.getPrecision() - left.getScale(), right.getPrecision() - right.getScale());
-    return precision > Column.MAXIMUM_DECIMAL_PRECISION
+    return precision > SqlType.MAXIMUM_DECIMAL_PRECISION
         ? Optional.empty()
         : Optional.of(SqlType.ofDecimal(precision, scale));
   }
@@ -130,5 +129,10 @@ public final class SqlTypes {
       fields.put(foldName(field.name()), new Field(known.name(), type.get()));
     }
     return Optional.of(left.withChildren(List.copyOf(fields.values())));
+  }
+
+  /** Returns {@code name} as a quoted identifier. */
+  public static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }
