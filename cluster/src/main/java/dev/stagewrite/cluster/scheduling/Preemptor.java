@@ -73,7 +73,7 @@ final class Preemptor {
   /** Returns the lowest priority first, and within it the attempts that lose the least work. */
   private List<Delivery> listCandidates(JobSchedule job, boolean hasTimedOut, long nowNanos) {
     return dispatcher.workers.stream()
-        .filter(job::canRepeatOn)
+        .filter(worker -> job.canRepeatOn(worker) || isWaitingOn(job, worker))
         .flatMap(WorkerSession::streamComputing)
         .filter(
             delivery ->
@@ -113,10 +113,13 @@ final class Preemptor {
     counters.incrementCount(EventCounters.Event.PREEMPTED_ATTEMPTS);
   }
 
+  private static boolean isWaitingOn(JobSchedule job, WorkerSession worker) {
+    return worker.listWaiting().stream().anyMatch(delivery -> job.equals(delivery.job));
+  }
+
   /** Makes a delivery of {@code job} wait on {@code worker}, and returns whether it could. */
   private boolean queueDelivery(JobSchedule job, WorkerSession worker, long nowNanos) {
-    if (worker.listWaiting().stream().anyMatch(delivery -> job.equals(delivery.job))
-        || dispatcher.assignBatch(job, worker, nowNanos)) {
+    if (isWaitingOn(job, worker) || dispatcher.assignBatch(job, worker, nowNanos)) {
       return worker.countWaiting() > 0;
     }
     Optional<Delivery> waiting =

@@ -45,7 +45,7 @@ class ClusterSimulationTest {
     // The additional seeds have found stalls.
     return IntStream.concat(
         IntStream.range(0, Integer.getInteger("stagewrite.cluster-seeds", 30)),
-        IntStream.of(43, 90, 123, 155, 166));
+        IntStream.of(43, 90, 123, 155, 166, 1090));
   }
 
   private void startCluster(long seed, int workerCount) {
