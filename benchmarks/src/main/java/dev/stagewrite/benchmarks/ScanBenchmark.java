@@ -17,8 +17,8 @@ import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.parquet.ParquetFooter;
-import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.input.scan.ScanRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -222,13 +222,13 @@ public final class ScanBenchmark implements Callable<Integer> {
                 millis, prefix + "fetch", () -> fetcher.fetchInput(rows, rows.listColumnNames()))) {
           List<String> expected =
               timeStep(millis, prefix + "duckdb", () -> query.apply(fetched.getSelectSql()));
-          Optional<FunctionScan> functionScan = FunctionScan.findScan(fetched, List.of());
-          if (functionScan.isPresent()
+          Optional<ScanRequest> scanRequest = ScanRequest.findScan(fetched, List.of());
+          if (scanRequest.isPresent()
               && !expected.equals(
                   timeStep(
                       millis,
                       prefix + "function",
-                      () -> runFunction(function, functionScan.get(), query)))) {
+                      () -> runFunction(function, scanRequest.get(), query)))) {
             throw new IllegalStateException("The readers differ on " + scan.name());
           }
         }
@@ -243,7 +243,7 @@ public final class ScanBenchmark implements Callable<Integer> {
   }
 
   private List<String> runFunction(
-      ScanFunction function, FunctionScan scan, Function<String, List<String>> query) {
+      ScanFunction function, ScanRequest scan, Function<String, List<String>> query) {
     if (usesEnums) {
       scan.selectEnumColumns(scan.filters().keySet(), Set.of());
     }

@@ -7,8 +7,8 @@ import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.scan.EnumColumns;
-import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ReaderSelector;
+import dev.stagewrite.query.input.scan.ScanRequest;
 import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ScanSource;
@@ -26,7 +26,7 @@ final class SplitScan implements BatchSource {
   private final PinnedInput input;
   private final BatchInput split;
   private final FetchedInput files;
-  private @Nullable FunctionScan functionScan;
+  private @Nullable ScanRequest scanRequest;
 
   SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
     this.source = source;
@@ -47,7 +47,7 @@ final class SplitScan implements BatchSource {
    * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
    */
   ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
-    FunctionScan scan = FunctionScan.findScan(files, listKeyFilters()).orElse(null);
+    ScanRequest scan = ScanRequest.findScan(files, listKeyFilters()).orElse(null);
     if (scan == null) {
       return ScanReader.DUCKDB;
     }
@@ -57,7 +57,7 @@ final class SplitScan implements BatchSource {
     if (getSizeBytes() > SMALL_INPUT_BYTES && !ReaderSelector.isFunctionFaster(scan)) {
       return ScanReader.DUCKDB;
     }
-    functionScan = scan;
+    scanRequest = scan;
     return scan.file().getEnumColumns().labels().isEmpty()
         ? ScanReader.FUNCTION
         : ScanReader.FUNCTION_WITH_ENUMS;
@@ -65,7 +65,7 @@ final class SplitScan implements BatchSource {
 
   @Override
   public void runWithView(BatchQuery query, Runnable statements) {
-    FunctionScan scan = functionScan;
+    ScanRequest scan = scanRequest;
     if (scan == null) {
       addView(query, files.getSelectSql());
       statements.run();

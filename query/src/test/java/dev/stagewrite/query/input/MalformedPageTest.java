@@ -4,8 +4,8 @@ import static dev.stagewrite.query.input.InputFixture.assertInvalid;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.input.scan.ScanRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -95,7 +95,7 @@ class MalformedPageTest extends InputTestBase {
     List<String> rows = new ArrayList<>();
     try (FetchedInput fetched = fixture.fetcher.fetchInput(input, input.listColumnNames());
         ScanFunction function = new ScanFunction(fixture.engine)) {
-      FunctionScan scan = FunctionScan.findScan(fetched, List.of()).orElseThrow();
+      ScanRequest scan = ScanRequest.findScan(fetched, List.of()).orElseThrow();
       function.runWithFile(
           scan.file(), scan.filters(), () -> rows.addAll(fixture.queryRows(scan.formatSelect())));
     }
@@ -125,7 +125,7 @@ class MalformedPageTest extends InputTestBase {
     writePages(200_001, 2, LEVELS_HEX + VALUES_HEX);
     PinnedInput input = fixture.openInput(FILE_NAME).pinInput(List.of());
     try (FetchedInput fetched = fixture.fetcher.fetchInput(input, input.listColumnNames())) {
-      assertThat(FunctionScan.findScan(fetched, List.of())).isEmpty();
+      assertThat(ScanRequest.findScan(fetched, List.of())).isEmpty();
     }
   }
 }

@@ -10,8 +10,8 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFilter.Operator;
-import dev.stagewrite.query.input.scan.FunctionScan;
 import dev.stagewrite.query.input.scan.ScanFunction;
+import dev.stagewrite.query.input.scan.ScanRequest;
 import dev.stagewrite.query.type.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,7 +65,7 @@ class ScanPropertyTest extends InputTestBase {
   private Optional<String> scanDigest(String name, List<InputFilter> filters, String condition) {
     List<String> digests = new ArrayList<>();
     try (FetchedInput fetched = fetchFile(name, filters)) {
-      FunctionScan.findScan(fetched, List.of())
+      ScanRequest.findScan(fetched, List.of())
           .ifPresent(
               scan ->
                   function.runWithFile(
@@ -107,7 +107,7 @@ class ScanPropertyTest extends InputTestBase {
           (v % 600)::VARCHAR AS many, v::VARCHAR AS plain, repeat('x', 101) AS long, few AS other
         FROM range(60000) r(v)""");
     try (FetchedInput fetched = fetchFile("texts.parquet", List.of())) {
-      FunctionScan scan = FunctionScan.findScan(fetched, List.of()).orElseThrow();
+      ScanRequest scan = ScanRequest.findScan(fetched, List.of()).orElseThrow();
       scan.selectEnumColumns(Set.of("few", "two_bytes", "many", "plain", "long"), Set.of("c"));
       assertThat(scan.file().getEnumColumns().labels()).hasSize(303).endsWith("99", "a", "b", "c");
       function.runWithFile(

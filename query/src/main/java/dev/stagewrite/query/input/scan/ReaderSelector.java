@@ -28,7 +28,7 @@ public final class ReaderSelector {
   private ReaderSelector() {}
 
   /** The result depends only on the plan and the file's content. */
-  public static boolean isFunctionFaster(FunctionScan scan) {
+  public static boolean isFunctionFaster(ScanRequest scan) {
     ScanFile file = scan.file();
     int columnCount = file.getColumns().size();
     if (file.getEnumColumns().names().size() >= MINIMUM_ENUM_FRACTION * columnCount

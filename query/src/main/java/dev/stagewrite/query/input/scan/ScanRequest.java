@@ -15,20 +15,19 @@ import java.util.stream.Collectors;
  *
  * @param filters the values that the query accepts, by column name
  */
-public record FunctionScan(FetchedInput input, ScanFile file, Map<String, ValueSet> filters) {
+public record ScanRequest(FetchedInput input, ScanFile file, Map<String, ValueSet> filters) {
   /**
    * Returns the scan of {@code input}, if that is one local file that the function supports.
    *
    * @param addedFilters conditions that the query applies beside those of the input
    */
-  public static Optional<FunctionScan> findScan(
-      FetchedInput input, List<InputFilter> addedFilters) {
+  public static Optional<ScanRequest> findScan(FetchedInput input, List<InputFilter> addedFilters) {
     FetchedInput.LocalFile local = input.findOnlyFile().orElse(null);
     if (local == null) {
       return Optional.empty();
     }
     return ScanFile.indexPages(local)
-        .map(file -> new FunctionScan(input, file, findFilters(input, file, addedFilters)));
+        .map(file -> new ScanRequest(input, file, findFilters(input, file, addedFilters)));
   }
 
   private static Map<String, ValueSet> findFilters(
