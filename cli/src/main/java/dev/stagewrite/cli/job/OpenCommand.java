@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -134,7 +135,11 @@ final class OpenCommand implements Callable<Integer> {
     }
     Schema columns;
     try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
-      columns = ParquetImporter.readSchema(engine, schemaFile);
+      columns =
+          ParquetImporter.readSchema(
+              engine,
+              schemaFile,
+              TableProperties.supportsNanoseconds(table.findHead(), query.getProperties()));
     }
     WriteMode mode = query.getMode();
     List<String> partitionFields = query.getPartitionFields();

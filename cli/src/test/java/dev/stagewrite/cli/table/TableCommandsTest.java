@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.core.Json;
+import dev.stagewrite.cli.CommandOutput;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
@@ -19,8 +19,6 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -96,14 +94,6 @@ class TableCommandsTest {
     String[] arguments =
         Stream.concat(Stream.of("--table=" + directory, "--output=JSON"), Stream.of(options))
             .toArray(String[]::new);
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    PrintStream standardOutput = System.out;
-    System.setOut(new PrintStream(output, true, UTF_8));
-    try {
-      assertThat(new CommandLine(command).execute(arguments)).isZero();
-    } finally {
-      System.setOut(standardOutput);
-    }
-    return Json.decodeValue(output.toByteArray(), JsonNode.class);
+    return CommandOutput.captureJson(() -> new CommandLine(command).execute(arguments));
   }
 }

@@ -109,6 +109,11 @@ public final class TableProperties {
         || head.filter(found -> found.metadata().formatVersion() >= 3).isPresent();
   }
 
+  /** Returns whether a job's table can store nanosecond timestamps. */
+  public static boolean supportsNanoseconds(JobPlan plan) {
+    return getFormatVersion(getWriterProperties(plan)) >= 3;
+  }
+
   /** Refuses a job that lowers the format version, or whose columns need a higher one. */
   static void checkFormatVersion(TableDefinition definition, Map<String, String> changes) {
     int tableVersion = getFormatVersion(definition.writerProperties());

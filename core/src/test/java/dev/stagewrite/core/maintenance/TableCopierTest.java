@@ -16,10 +16,13 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +73,29 @@ class TableCopierTest {
       assertThat(fixture.readRows())
           .isEqualTo(version == 1 ? List.of("a", "b", "c") : List.of("d"));
     }
+  }
+
+  @Test
+  void backupByAnotherToolIsUsableIfItSavesThePointerFirst() {
+    fixture.commitJob("first", APPEND, "a");
+    Location pointer = fixture.table.getLayout().getPointer();
+    Map<Location, StoredObject> backup =
+        new HashMap<>(Map.of(pointer, fixture.store.getObject(pointer).orElseThrow()));
+    for (String prefix : List.of("data", "_jobs", "metadata", "_states", "_pointers")) {
+      fixture.commitJob("before" + prefix, APPEND, prefix);
+      new GarbageCollector(fixture.table).collectTable(false);
+      fixture.listPaths(prefix).stream()
+          .map(TestTable.LOCATION::resolve)
+          .forEach(
+              location ->
+                  backup.putIfAbsent(location, fixture.store.getObject(location).orElseThrow()));
+    }
+    fixture.store.getObjects().clear();
+    fixture.store.getObjects().putAll(backup);
+    assertThat(new TableRepairer(fixture.table).acceptPointer(false).discardedJobs()).hasSize(4);
+    fixture.commitJob("next", APPEND, "b");
+    new GarbageCollector(fixture.table).collectTable(false);
+    assertThat(fixture.readRows()).containsExactly("a", "b");
   }
 
   @Test

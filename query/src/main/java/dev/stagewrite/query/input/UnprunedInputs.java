@@ -53,8 +53,7 @@ public final class UnprunedInputs {
                 location ->
                     Json.MAPPER.convertValue(location, Location.class).removeTrailingSlash())
             .toList();
-    boolean keepsNanoseconds =
-        TableProperties.getFormatVersion(TableProperties.getWriterProperties(job.getPlan())) >= 3;
+    boolean keepsNanoseconds = TableProperties.supportsNanoseconds(job.getPlan());
     if (!entry.files().isEmpty()) {
       return Optional.of(
           new ParquetSource(

@@ -3,6 +3,7 @@ package dev.stagewrite.query.output;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -42,10 +43,15 @@ public final class ParquetImporter {
 
   /** Returns the Iceberg columns of a local Parquet file, with provisional ids. */
   public static Schema readSchema(Engine engine, Path file) {
+    return readSchema(engine, file, /* keepsNanoseconds= */ false);
+  }
+
+  /** As above; {@code keepsNanoseconds} needs a table of format version 3. */
+  public static Schema readSchema(Engine engine, Path file, boolean keepsNanoseconds) {
     return scanFile(
         file,
-        pinFile(file, ReadOptions.DEFAULT).withFiles(List.of()),
-        sql -> OutputTypes.toSchema(engine, sql));
+        pinFile(file, new ReadOptions(keepsNanoseconds, name -> false)).withFiles(List.of()),
+        sql -> OutputTypes.toSchema(engine, sql, keepsNanoseconds));
   }
 
   /** Returns the number of rows in local Parquet files. */
@@ -66,7 +72,10 @@ public final class ParquetImporter {
   public static void stageFiles(Engine engine, List<Path> files, Job job, Attempt attempt) {
     PartitionSpec spec = job.getSpec();
     describeFiles(files);
-    ReadOptions options = new ReadOptions(false, name -> isString(spec.schema(), name));
+    ReadOptions options =
+        new ReadOptions(
+            TableProperties.supportsNanoseconds(job.getPlan()),
+            name -> isString(spec.schema(), name));
     for (Path file : files) {
       PinnedInput input = pinFile(file, options);
       scanFile(
