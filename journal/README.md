@@ -26,6 +26,9 @@ Each entry records one design decision or check, with its options, measurements 
 | [classifier](classifier.md) | The first planner proved from DuckDB's bound plan that unchanged SQL may run in each batch. The stage planner replaced it. |
 | [stage-planner](stage-planner.md) | DuckDB's exported plan is divided into a graph of stages, and ties are decided once for a job. |
 | [exchange](exchange.md) | Batches own key ranges if the input is ordered by the key, which was about twice as fast as the first hash exchange. |
+| [exchange-format](exchange-format.md) | Exchanges copy DuckDB's vectors into bit-packed blocks, which carry every type and suit thousands of partitions. |
+| [exchange-passes](exchange-passes.md) | A batch runs its query once for each 100,000 rows of its partitions, and in more passes after it runs out of memory. |
+| [adaptive-joins](adaptive-joins.md) | A measured build side is broadcast by inlining the probe stage, or filters it by a Bloom filter in the exchange writer. |
 | [exchange-copies](exchange-copies.md) | Exchange data can have three copies in the store, one, or stay on workers. Each mode gave the right rows after nodes were killed. |
 | [first-rank](first-rank.md) | A first pass in the scan halved the CPU time of a deduplication, but only if a key's rows shared a file. The next entry replaced it. |
 | [deduplication](deduplication.md) | Ranking only keys and row numbers took 1.3 CPU s on wide rows, against 3.8 s for DuckDB's plan. |

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.MemoryBudget;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -24,8 +25,6 @@ record WorkerResources(
     Semaphore uploadKilobytes) {
   private static final int FETCH_MEGABYTES_PER_SLOT = 128;
   private static final int UPLOAD_KILOBYTES_PER_SLOT = 128_000;
-
-  private static final int HEAP_DIVISOR = 4;
 
   /** Limits the number of concurrent uploads of tiny results, each of which has a thread. */
   private static final int UPLOADS_PER_SLOT = 32;
@@ -82,7 +81,7 @@ record WorkerResources(
     return (int)
         Math.min(
             (long) settings.slotCount() * UPLOAD_KILOBYTES_PER_SLOT,
-            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / 1000);
+            MemoryBudget.UPLOAD_HEAP_BYTES / 1000);
   }
 
   /** Returns the permits of {@code uploadKilobytes} that a result takes. */

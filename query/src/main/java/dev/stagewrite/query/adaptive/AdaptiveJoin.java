@@ -34,6 +34,9 @@ record AdaptiveJoin(
   /** A hash table of this decoded size is built in a small part of any batch's time. */
   private static final long NEGLIGIBLE_BROADCAST_BYTES = 1_000_000;
 
+  /** What a row takes in one of DuckDB's hash tables beside its values. */
+  private static final int HASH_ENTRY_BYTES = 40;
+
   /**
    * Exchanging one stored byte takes about as long as adding this many decoded bytes to a hash
    * table.
@@ -115,7 +118,8 @@ record AdaptiveJoin(
                 .count()
             == sources.size()
         && build.sumSizeBytes() <= StagePlan.WHOLE_SOURCE_LIMIT_BYTES
-        && build.decodedBytes() <= plan.sizing().broadcastLimitBytes()
+        && build.decodedBytes() + HASH_ENTRY_BYTES * build.rowCount()
+            <= plan.sizing().broadcastLimitBytes()
         && build.decodedBytes()
             <= Math.max(
                 NEGLIGIBLE_BROADCAST_BYTES,

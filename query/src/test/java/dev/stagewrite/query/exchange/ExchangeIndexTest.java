@@ -2,6 +2,7 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
@@ -36,6 +37,7 @@ import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSink;
 import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.plan.TableSink;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -45,6 +47,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Stages records without data, to check the index and the stage record of a large exchange. */
 class ExchangeIndexTest {
@@ -83,6 +86,20 @@ class ExchangeIndexTest {
             ReadMode.PARTITIONED,
             new ExchangeRange(0, PRODUCER_COUNT, 0, 1, PARTITION_COUNT, 0)),
         0);
+  }
+
+  @Test
+  void refusesAWholeSourceAboveTheLimitBeforeReadingIt(@TempDir Path directory) {
+    Job job = openJob();
+    stageProducer(job, 0);
+    ExchangeFetcher fetcher =
+        new ExchangeFetcher(job, new ExchangeIndex(new JobStages(job), 1, 0), directory);
+
+    assertThatThrownBy(
+            () ->
+                fetcher.fetchRange(
+                    new ExchangeSource("x", 0, ReadMode.WHOLE), ExchangeRange.ofAll(1), () -> {}))
+        .hasMessageContaining("the limit is");
   }
 
   private static void assertSegments(List<ObjectRange> objects, int partition) {

@@ -93,7 +93,7 @@ class AdaptiveJoinTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1600, 0", "1599, 6"})
+  @CsvSource({"5600, 0", "5599, 6"})
   void limitsABroadcastByItsDecodedSize(long limitBytes, int expectedProbeBatchCount) {
     addJoin("range - 70", "LEFT", true);
 

@@ -1,0 +1,30 @@
+# Passes over a batch's exchange partitions
+
+## Problem
+
+Consumers of an exchange took more CPU time than its producers. They spent it in DuckDB's hash tables and sorts, which held 3 to 10 million rows and missed the CPU cache.
+Smaller batches would multiply requests and output files. Separately, `median` and ordered `list` fail at the memory limit instead of spilling.
+
+## Decision
+
+A batch fetches many small partitions, and runs its query once for each group of them. All passes feed one sink.
+
+Seconds that the batches computed, producers + consumers, on an idle machine with 8 slots; `bin/benchmark suite --scale 0.4`, single runs:
+
+| Query | One pass; four partitions for each expected batch | Passes of 100,000 rows; about 512 partitions | Of 500,000 rows |
+|---|---|---|---|
+| `shipment_milestones` | 15.2 + 26.2 | 20.2 + 17.3 | 20.2 + 17.1 |
+| `carrier_on_time_rate` | 7.1 + 4.7 | 7.4 + 3.7 | 7.6 + 5.1 |
+| `events_with_shipments` | 24.5 + 77.1 | 32.7 + 70.9 | 33.7 + 74.5 |
+| `aggregate_unordered` | 44.3 + 33.1, as the processes' first job | 37.9 + 21.3 | 37.7 + 23.3 |
+| `deduplicate_unordered` | 43.5 + 100.3 | 41.7 + 77.2 | |
+
+Consumers gained 8 to 36%, less than the halving that was expected. Producers first lost much of that to the larger partition count, and
+[shorter runs](exchange-format.md#the-encoder) won part of it back. Unexpectedly, `events_with_shipments` wrote 1,849 MB in place of 3,153, probably because a pass keeps a
+shipment's rows close together.
+
+## More memory
+
+After running out of memory, a batch first takes more passes, and then other slots' memory. Waiting for all of it would be safe, but would let one endless query stop every other job on the
+worker. So a batch holds half of the slots and borrows the idle ones. A worker can then exceed its engines' memory by up to half, if new batches fill those slots.
+For the same reason, a stage of one batch uses idle cores without holding them.
