@@ -30,6 +30,19 @@ because shorter ones free their slots anyway. With more jobs than slots, two job
 preempt each other for ever. Protecting the *victim* for longer each time would let an endless job block
 every later one, so the *evicted job's own wait* quadruples instead. A new job always waits 10 s.
 
+## Small batches beside large ones
+
+`bin/benchmark sharing --runs 3` on 8 cores: 1,000 small batches, beside a job whose batches do 100 times the work.
+The figure of 12 times above is from another workload; the old dispatcher was not run on this one.
+
+| Version | Workers and slots | Alone, s | Shared, s | Ratio |
+|---|---|---|---|---|
+| Pending limits | 1 of 8 | 4.2 (4.0 to 4.4) | 11.7 (11.5 to 11.8) | 2.8 |
+| Also cancel the prefetches that exceed a job's new limit | 1 of 8 | 4.2 (3.8 to 4.5) | 9.2 (9.2 to 9.7) | 2.2 |
+| The same | 4 of 2 | 4.7 (4.6 to 4.9) | 9.7 (9.7 to 9.9) | 2.0 |
+
+I had expected the limits alone to suffice. But the large job had already prefetched a whole round, which ran first.
+
 ## What the simulation found
 
 `ClusterSimulationTest` runs the production coordinator (lease, job state machine, scheduler, committer, cleanup)
@@ -41,7 +54,12 @@ failures and lost exchange data.
 |---|---|---|
 | The coordinator presumed which delivery held a slot. When an urgent assignment arrived just after an endless batch had taken the slot, the job seemed to have its share and waited for ever. | 3 of 200 | Workers report their slot holders. |
 | A batch waited behind an endless one while the only idle workers were marked slow. No job was above its share, so nothing was preempted. | 2 of 200 | After 8 s a batch moves to a slow worker too, and a job without any slot may always preempt. |
+| A suspect worker took one batch at a time, so an endless batch kept every other job from it. | 1 of 1,200 | One batch of each job. |
+| A job's only batch waited on a suspect worker, where it could not preempt, and the job avoided the other workers. | 1 of 1,200 | A job may preempt wherever it waits. |
 | A healthy job was suspended after three quick failovers, because the end of its recovery reached the lease only with the next renewal. | 15 of 500 | The lease is written when the recovery ends. |
+
+The final code passed 1,500 seeds. The simulation missed one stall, because its workers have no upload phase: a job whose last
+attempt hung in its upload had a share of zero, and so got no duplicate. `ClusterTest` found that.
 
 My wrong guess was that presuming the order of starts is harmless, because errors correct themselves
 at the next report. An endless batch never reports.

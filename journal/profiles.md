@@ -1,0 +1,28 @@
+# Job profiles
+
+## Problem
+
+A job stayed at 12 of 13 batches, and nothing showed that batch's input, size, phase or spill. A failover then emptied
+the job history, with the cause of each failure.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Times in each fragment record | Not built. They would survive a failover, but cleanup deletes the records, and a profile would read 250,000 of them. |
+| An event log and a history server, as Spark has | Not built. The log grows with the batch count, and needs another process. |
+| Sums, five slowest batches for each stage and a sample of 2,048, in the coordinator, stored once when the job stops | Built. The measurements before a failover are lost; the outcome is not. |
+
+The timeline drops every second sample when it is full, so it stays even over time without knowing the batch count.
+
+## Measurements
+
+- In `bin/benchmark coordinator-scale` (2.5 million batches, 6,000 workers), 35 of the process's 16,392 CPU samples were in the statistics: 0.2%.
+  The profile is written after the client has its answer.
+- A synthetic profile of 20 stages, 600 workers and a full timeline has 438 kB. Headless Chromium started, rendered its page and exited in 1.3 s.
+
+## Beside Spark's and Trino's pages
+
+This compares with descriptions of their pages; I did not run them. All three show a query's stages and their progress, and
+Spark also has a timeline. They list every task. Ours has only a sample, and no operator-level figures, memory use or values of
+hot keys. It names the bottleneck in a sentence, and needs no history server after a restart.
