@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -19,10 +17,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.transforms.Transform;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a predicate to an Iceberg expression, which prunes by partition transforms and column
@@ -145,25 +141,5 @@ final class IcebergFilters {
       case TIMESTAMP -> Long.valueOf(number.movePointRight(6).longValueExact());
       default -> number.setScale(((Types.DecimalType) type).scale());
     };
-  }
-
-  /** Returns the range of an integer column that a file's manifest entry states. */
-  static ValueRange getIntegerRange(DataFile file, Types.NestedField column) {
-    Long nullCount =
-        file.nullValueCounts() == null ? null : file.nullValueCounts().get(column.fieldId());
-    return new ValueRange(
-        decodeInteger(file.lowerBounds(), column),
-        decodeInteger(file.upperBounds(), column),
-        nullCount == null || nullCount > 0,
-        nullCount == null || nullCount < file.recordCount());
-  }
-
-  private static @Nullable BigDecimal decodeInteger(
-      @Nullable Map<Integer, ByteBuffer> bounds, Types.NestedField column) {
-    Number bound =
-        bounds == null
-            ? null
-            : Conversions.fromByteBuffer(column.type(), bounds.get(column.fieldId()));
-    return bound == null ? null : BigDecimal.valueOf(bound.longValue());
   }
 }

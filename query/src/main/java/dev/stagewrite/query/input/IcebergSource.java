@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
@@ -51,17 +51,10 @@ public final class IcebergSource implements InputSource {
           "split_offsets",
           "key_metadata");
 
-  private static final List<String> RANGE_MANIFEST_COLUMNS =
-      List.of("file_path", "record_count", "null_value_counts", "lower_bounds", "upper_bounds");
   private static final List<String> FILTERED_MANIFEST_COLUMNS =
       Stream.concat(
               MANIFEST_COLUMNS.stream(),
-              Stream.of(
-                  "value_counts",
-                  "null_value_counts",
-                  "nan_value_counts",
-                  "lower_bounds",
-                  "upper_bounds"))
+              Stream.of("null_value_counts", "lower_bounds", "upper_bounds"))
           .toList();
 
   private final Environment environment;
@@ -72,6 +65,7 @@ public final class IcebergSource implements InputSource {
   private final List<Column> columns;
   private final FileIO fileIo;
   private final BucketIndex bucketIndex = new BucketIndex();
+  private final IntegerBounds integerBounds;
   private final SnapshotManifests snapshotManifests;
   private final List<ManifestFile> manifests;
   private final @Nullable IcebergDeletes deletes;
@@ -110,6 +104,7 @@ public final class IcebergSource implements InputSource {
           location, metadata.formatVersion(), MAXIMUM_FORMAT_VERSION);
     }
     this.schema = schema;
+    integerBounds = new IntegerBounds(schema.columns());
     columns =
         IcebergTypes.toColumns(schema).stream()
             .map(
@@ -197,9 +192,8 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
-    Expression filter =
-        IcebergFilters.toExpression(
-            RowPredicate.parseFilters(filters, columns), schema, metadata.specs());
+    RowPredicate predicate = RowPredicate.parseFilters(filters, columns);
+    Expression filter = IcebergFilters.toExpression(predicate, schema, metadata.specs());
     Map<Integer, PartitionSpec> specs = new HashMap<>();
     manifests.forEach(
         manifest ->
@@ -209,7 +203,7 @@ public final class IcebergSource implements InputSource {
     List<InputFile> files =
         environment
             .parallelism()
-            .map(manifests, manifest -> readManifest(manifest, specs, filter))
+            .map(manifests, manifest -> readManifest(manifest, specs, predicate, filter))
             .stream()
             .flatMap(List::stream)
             .sorted(Comparator.comparingLong(SequencedFile::sequenceNumber))
@@ -232,23 +226,23 @@ public final class IcebergSource implements InputSource {
   }
 
   @Override
-  public Map<Location, ValueRange> readIntegerRanges(String columnName) {
+  public Function<Location, ValueRange> readIntegerRanges(String columnName) {
     Types.NestedField field = schema.asStruct().field(columnName);
-    Map<Location, ValueRange> ranges = new ConcurrentHashMap<>();
+    IntegerBounds bounds =
+        integerBounds.hasColumn(field) ? integerBounds : new IntegerBounds(List.of(field));
     environment
         .parallelism()
         .forEach(
-            manifests,
-            manifest ->
-                snapshotManifests.readDataFiles(
-                    manifest,
-                    metadata.specsById(),
-                    RANGE_MANIFEST_COLUMNS,
-                    file ->
-                        ranges.put(
-                            parseLocation(file.location()),
-                            IcebergFilters.getIntegerRange(file, field))));
-    return ranges;
+            manifests.stream().filter(manifest -> !bounds.hasManifest(manifest)).toList(),
+            manifest -> {
+              snapshotManifests.readDataFiles(
+                  manifest,
+                  metadata.specsById(),
+                  FILTERED_MANIFEST_COLUMNS,
+                  file -> bounds.addFile(parseLocation(file.location()), file));
+              bounds.addManifest(manifest);
+            });
+    return file -> bounds.getRange(file, field);
   }
 
   private Map<String, Integer> findNestedPartitionIds(Collection<PartitionSpec> specs) {
@@ -261,7 +255,10 @@ public final class IcebergSource implements InputSource {
   }
 
   private List<SequencedFile> readManifest(
-      ManifestFile manifest, Map<Integer, PartitionSpec> specs, Expression filter) {
+      ManifestFile manifest,
+      Map<Integer, PartitionSpec> specs,
+      RowPredicate predicate,
+      Expression filter) {
     PartitionSpec spec = requireNonNull(specs.get(manifest.partitionSpecId()));
     List<SequencedFile> files = new ArrayList<>();
     if (!ManifestEvaluator.forRowFilter(filter, spec, true).eval(manifest)) {
@@ -271,16 +268,26 @@ public final class IcebergSource implements InputSource {
     BiConsumer<Location, StructLike> bucketRecorder = bucketIndex.createRecorder(spec);
     Evaluator partitionEvaluator =
         new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter));
+    boolean isFiltered = filter.op() != Expression.Operation.TRUE;
     InclusiveMetricsEvaluator metricsEvaluator = new InclusiveMetricsEvaluator(schema, filter);
     snapshotManifests.readDataFiles(
         manifest,
         specs,
-        filter.op() == Expression.Operation.TRUE ? MANIFEST_COLUMNS : FILTERED_MANIFEST_COLUMNS,
+        isFiltered ? FILTERED_MANIFEST_COLUMNS : MANIFEST_COLUMNS,
         file -> {
+          Location fileLocation = parseLocation(file.location());
+          if (isFiltered) {
+            integerBounds.addFile(fileLocation, file);
+          }
           boolean hasDateBounds =
               metadata.formatVersion() >= 3 && IcebergFilters.hasDateBounds(file, schema);
           if (!partitionEvaluator.eval(file.partition())
-              || (!hasDateBounds && !metricsEvaluator.eval(file))) {
+              || (!hasDateBounds && !metricsEvaluator.eval(file))
+              || (isFiltered
+                  && !predicate.mayMatch(
+                      column ->
+                          IntegerBounds.getNullRange(
+                              file, schema.asStruct().field(column.name()))))) {
             return;
           }
           if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
@@ -296,7 +303,6 @@ public final class IcebergSource implements InputSource {
                       column,
                       IcebergTypes.formatValue(
                           schema.findType(column), file.partition().get(index, Object.class))));
-          Location fileLocation = parseLocation(file.location());
           bucketRecorder.accept(fileLocation, file.partition());
           files.add(
               new SequencedFile(
@@ -312,6 +318,9 @@ public final class IcebergSource implements InputSource {
                       null,
                       deletes == null ? null : deletes.findDeletes(file.location()))));
         });
+    if (isFiltered) {
+      integerBounds.addManifest(manifest);
+    }
     return files;
   }
 

@@ -3,9 +3,9 @@ package dev.stagewrite.query.input;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** An input whose snapshot or file list is fixed and whose schema is known, before pruning. */
 public interface InputSource {
@@ -46,7 +46,7 @@ public interface InputSource {
    * Returns the range of an integer column in each file, as far as it is known without reading a
    * further footer.
    */
-  default Map<Location, ValueRange> readIntegerRanges(String columnName) {
-    return Map.of();
+  default Function<Location, ValueRange> readIntegerRanges(String columnName) {
+    return file -> ValueRange.UNKNOWN;
   }
 }

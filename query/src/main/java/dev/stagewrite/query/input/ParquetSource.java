@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
@@ -305,7 +306,7 @@ public final class ParquetSource implements InputSource {
   }
 
   @Override
-  public Map<Location, ValueRange> readIntegerRanges(String columnName) {
+  public Function<Location, ValueRange> readIntegerRanges(String columnName) {
     Map<Location, ValueRange> ranges = new HashMap<>();
     for (DescribedFile file : files) {
       Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(columnName));
@@ -313,7 +314,7 @@ public final class ParquetSource implements InputSource {
         ranges.put(file.file().location(), file.bounds().getRange(index));
       }
     }
-    return ranges;
+    return file -> ranges.getOrDefault(file, ValueRange.UNKNOWN);
   }
 
   private ValueRange getRange(DescribedFile file, Column column) {

@@ -13,8 +13,8 @@ import dev.stagewrite.query.input.parquet.ParquetFooter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -59,11 +59,11 @@ final class KeyStatistics {
 
   /** Returns one entry for each file without reading a footer; empty if a file has no bounds. */
   static Optional<List<RowGroupKeys>> readFileBounds(Source.InputScan scan, String column) {
-    Map<Location, ValueRange> ranges = scan.source().readIntegerRanges(column);
+    Function<Location, ValueRange> ranges = scan.source().readIntegerRanges(column);
     List<RowGroupKeys> entries = new ArrayList<>();
     for (InputFile file : scan.input().files()) {
-      ValueRange range = ranges.get(file.location());
-      if (range == null || file.partitionValues().containsKey(column)) {
+      ValueRange range = ranges.apply(file.location());
+      if (file.partitionValues().containsKey(column)) {
         return Optional.empty();
       }
       long minimum =

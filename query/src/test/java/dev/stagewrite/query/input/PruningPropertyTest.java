@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,9 +77,9 @@ class PruningPropertyTest extends InputTestBase {
     new Committer(job).commitJob();
     for (InputSource source : List.of(fixture.openInput("in"), fixture.openInput("table"))) {
       PinnedInput input = source.pinInput(List.of());
-      Map<Location, ValueRange> ranges = source.readIntegerRanges("id");
+      Function<Location, ValueRange> ranges = source.readIntegerRanges("id");
       for (InputFile file : input.files()) {
-        ValueRange range = ranges.get(file.location());
+        ValueRange range = ranges.apply(file.location());
         assertThat(
                 fixture.readRows(
                     input.withFiles(List.of(file)),
