@@ -62,6 +62,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [speculation](speculation.md) | Stragglers are judged by their time per byte within a stage. In simulation, duplicates on a saturated store fell from 7.7% to 0. |
 | [coordinator-failover](coordinator-failover.md) | A standby takes over after ten reads of an unchanged lease, which needs no synchronized clock. |
 | [engine-processes](engine-processes.md) | SQL runs in child processes, so a crash of DuckDB ends no node. The cost was within the noise. |
+| [profiles](profiles.md) | A job stores sums, its slowest batches and a sample of 2,048, so its profile has a bounded size. Collecting them took 0.2% of a benchmark's CPU samples. |
 | [main-job-pipeline](main-job-pipeline.md) | Smaller batches in the last round cut a job's tail from about 1.4 s to 0.5 s. |
 | [tiny-batches](tiny-batches.md) | A thread for each slot replaced a fair semaphore, which raised the median rate from 3,100 to 7,400 batches a second. |
 
