@@ -44,14 +44,15 @@ final class JoinFilterEvaluator {
   private static List<InputFilter> describeKeys(BatchQuery query, JoinFilter filter) {
     query.prepareQuery(filter.keysSql());
     Engine engine = query.getEngine().getEngine();
-    String keys = "FROM (" + filter.keysSql() + ") keys(k) WHERE k IS NOT NULL";
+    // DuckDB may evaluate a WHERE on k before the filter that protects a cast in k from bad values.
+    String keys = "FROM (" + filter.keysSql() + ") keys(k)";
     List<String> values =
         engine.query(
             "SELECT k::VARCHAR FROM (SELECT DISTINCT k "
                 + keys
                 + " LIMIT "
-                + (MAXIMUM_LISTED_COUNT + 1)
-                + ")",
+                + (MAXIMUM_LISTED_COUNT + 2)
+                + ") WHERE k IS NOT NULL",
             row -> row.getString(1));
     String column = filter.column();
     if (values.isEmpty()) {

@@ -37,7 +37,12 @@ class JoinFilterTest {
     String keys =
         "nullif(range - 3000, 5) AS id, DATE '2027-01-01' + (range // 1000)::INT AS day, 'k' || (range // 1000 + 10) AS code";
     fixture.addInput("e", "SELECT " + keys + ", md5(range::VARCHAR) AS v FROM range(20000)", 4);
-    fixture.addInput("d", "SELECT " + keys + ", range AS n FROM range(2500, 3500)", 1);
+    fixture.addInput(
+        "d",
+        "SELECT "
+            + keys
+            + ", range AS n, ['7', 'n/a'][1 + range % 2] AS reference FROM range(2500, 3500)",
+        1);
   }
 
   @AfterAll
@@ -56,6 +61,7 @@ class JoinFilterTest {
           true  |   | SELECT v FROM e WHERE day IN (SELECT day FROM d WHERE n % 1000 = 600)
           true  |   | SELECT v, n FROM e JOIN d USING (code) WHERE n % 1000 = 600
           true  |   | SELECT v, n FROM e JOIN d USING (id) WHERE n % 3 = 7
+          true  |   | SELECT v FROM e JOIN (FROM d WHERE reference ~ '[0-9]+') ON e.id = reference::BIGINT
           false |   | SELECT v, n FROM e LEFT JOIN d USING (id)
           false |   | SELECT v FROM e ANTI JOIN d USING (id)
           false |   | SELECT v, id IN (SELECT id FROM d) AS found FROM e
