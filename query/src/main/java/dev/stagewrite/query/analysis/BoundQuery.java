@@ -49,8 +49,7 @@ public final class BoundQuery {
   }
 
   private JsonNode bindStatement() {
-    return PlanJson.serializeSql(
-        engine, "json_serialize_plan", statement.sql(), ", optimize := false");
+    return PlanJson.bindSql(engine, statement.sql());
   }
 
   /**

@@ -57,6 +57,11 @@ public final class PlanJson {
     return callSerializer(engine, "json_serialize_sql", sql, ", skip_default := true");
   }
 
+  /** Returns the unoptimized plans of {@code sql}. The result may describe an error. */
+  public static JsonNode bindSql(Engine engine, String sql) {
+    return serializeSql(engine, "json_serialize_plan", sql, ", optimize := false");
+  }
+
   /** Returns {@code result}, or throws the error that it describes. */
   public static JsonNode requireSuccess(JsonNode result) {
     if (result.path("error").asBoolean()) {

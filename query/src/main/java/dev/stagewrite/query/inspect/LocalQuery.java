@@ -6,9 +6,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
@@ -52,10 +54,12 @@ final class LocalQuery {
   LocalQuery(Environment environment, Engine engine, String sql, Map<String, InputSource> sources) {
     this.environment = environment;
     this.engine = engine;
+    Map<String, List<Column>> schemas = new HashMap<>();
+    sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     this.sql =
         EngineGuards.rewriteSql(
             engine,
-            sql,
+            SubqueryCastGuard.rewriteSql(engine, sql, schemas),
             sources.values().stream().flatMap(source -> source.getColumns().stream()).toList());
     this.sources = sources;
     engine.execute(EngineGuards.formatSettings(this.sql, List.of()));

@@ -8,6 +8,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.FetchedInput;
 import dev.stagewrite.query.input.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Runs the query of a job on one engine, and shares as little with the job as it can: no stages,
@@ -65,7 +67,11 @@ final class QueryRerun {
       String sql =
           EngineGuards.rewriteSql(
               engine,
-              plan.sql(),
+              SubqueryCastGuard.rewriteSql(
+                  engine,
+                  plan.sql(),
+                  plan.inputs().stream()
+                      .collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns))),
               plan.inputs().stream().flatMap(input -> input.columns().stream()).toList());
       List<String> optimizers = engine.query("FROM duckdb_optimizers()", row -> row.getString(1));
       optimizers.removeAll(REQUIRED_OPTIMIZERS);

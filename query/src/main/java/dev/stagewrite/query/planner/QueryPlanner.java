@@ -25,6 +25,7 @@ import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.estimate.InputSampler;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.LongInLists;
+import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.CsvSource;
 import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
@@ -166,7 +167,7 @@ public final class QueryPlanner {
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
-    BoundQuery query = bindQuery(engine, original, schemas);
+    BoundQuery query = guardSubqueryCasts(engine, bindQuery(engine, original, schemas), schemas);
     SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
@@ -223,6 +224,15 @@ public final class QueryPlanner {
       }
       return binder.apply(original.sql());
     }
+  }
+
+  private static BoundQuery guardSubqueryCasts(
+      Engine engine, BoundQuery query, Map<String, List<Column>> schemas) {
+    SelectStatement statement = query.getStatement();
+    String sql = SubqueryCastGuard.rewriteSql(engine, statement.sql(), schemas);
+    return sql.equals(statement.sql())
+        ? query
+        : new BoundQuery(engine, statement.withSql(sql), schemas);
   }
 
   private PlanningContext createContext(

@@ -10,6 +10,7 @@ import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +178,28 @@ class EngineGuardsTest {
       assertThat(queryRows(engine, sql.formatted("s", path)))
           .as(OBSOLETE_MESSAGE)
           .isNotEqualTo(expectedRows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "instant IN (SELECT day FROM t)",
+        "(day, instant) IN (SELECT day, day::TIMESTAMP FROM t)",
+        "instant <= ALL (SELECT day FROM t u WHERE u.id = t.id)",
+        "id IN (SELECT id FROM t WHERE instant IN (SELECT day FROM t)) AND day IN (SELECT day FROM t)"
+      })
+  void castsSubqueryColumnsInTheSessionTimeZone(String condition) {
+    try (Engine engine = openEngine("America/New_York")) {
+      engine.execute(
+          "CREATE TABLE t AS SELECT 1 AS id, DATE '2027-01-04' AS day, day::TIMESTAMPTZ AS instant");
+      String sql = "SELECT " + condition + " FROM t";
+      String guardedSql =
+          SubqueryCastGuard.rewriteSql(engine, sql, Map.of("t", engine.describeQuery("FROM t")));
+
+      assertThat(queryRows(engine, guardedSql)).isEqualTo("true");
+      assertThat(engine.describeQuery(guardedSql)).isEqualTo(engine.describeQuery(sql));
+      assertThat(queryRows(engine, sql)).as(OBSOLETE_MESSAGE).isEqualTo("false");
     }
   }
 

@@ -119,6 +119,14 @@ class InspectionTest {
   }
 
   @Test
+  void jobAndRerunCastSubqueryDatesInTheTimeZoneOfTheJob() {
+    String sql =
+        "WITH days AS (SELECT DATE '2027-01-01' + id::INTEGER AS day FROM events) FROM days WHERE day::TIMESTAMPTZ IN (FROM days)";
+    publishJob(createRequest("first", sql).withTimeZone("Asia/Tokyo").withAdaptive(false));
+    assertThat(verifier.verifyTable(table, null, true).requireValid().rowCount()).isEqualTo(30);
+  }
+
+  @Test
   void rerunDetectsDifferentRows() {
     publishJob(createRequest("random", "SELECT id, random() AS noise FROM events"));
     assertThat(verifier.verifyTable(table, null, false).isValid()).isTrue();
