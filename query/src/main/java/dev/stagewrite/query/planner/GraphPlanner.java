@@ -6,6 +6,7 @@ import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.guard.LateralValues;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
@@ -47,12 +48,13 @@ final class GraphPlanner {
   PlannedGraph planGraph(boolean isAdaptive, FileLayout layout) {
     String sql = context.statement().sql();
 
+    List<Column> columns = context.engine().describeQuery(sql);
     String reason;
     try (QueryNormalizer normalizer =
         new QueryNormalizer(context.engine(), context.inputs().values())) {
       // Unlike a table, a view has no rowid, so this also refuses a query that reads it.
-      List<Column> columns = context.engine().describeQuery(sql);
-      Relation relation = convertFailure(() -> normalizer.normalizeQuery(sql, context.factory()));
+      context.engine().describeQuery(sql);
+      Relation relation = normalizeQuery(normalizer, sql);
       Subplan preferred = distribute(relation, settings);
       Optional<Subplan> subplan =
           isAdaptive || countBarriers(preferred) <= 1
@@ -82,7 +84,7 @@ final class GraphPlanner {
     } catch (UnsupportedPlanException e) {
       reason = String.valueOf(e.getMessage());
     }
-    ResultRows rows = new ResultRows(context.engine().describeQuery(sql), sql, null);
+    ResultRows rows = new ResultRows(columns, sql, null);
     return new LayoutPlanner(context, settings.sizing(), layout, planUndivided(reason), rows)
         .planLayout(isAdaptive);
   }
@@ -97,6 +99,17 @@ final class GraphPlanner {
         .path("modifiers")
         .valueStream()
         .anyMatch(modifier -> modifier.has("orders"));
+  }
+
+  private Relation normalizeQuery(QueryNormalizer normalizer, String sql) {
+    try {
+      return convertFailure(() -> normalizer.normalizeQuery(sql, context.factory()));
+    } catch (UnsupportedPlanException e) {
+      return convertFailure(
+          () ->
+              normalizer.normalizeQuery(
+                  LateralValues.rewriteSql(context.engine(), sql), context.factory()));
+    }
   }
 
   /** The query has been bound, so a failure of {@code step} is a limit of DuckDB's SQL export. */

@@ -50,9 +50,20 @@ final class SelectTranslator {
     if (!conditions.isEmpty()) {
       operator = new Filter(operator, conditions.stream().map(factory::createExpression).toList());
     }
+    replaceGroupingCalls();
     translateAggregate();
     translateWindows();
     return translateOutputs();
+  }
+
+  /** With one grouping set, no key is ever absent. */
+  private void replaceGroupingCalls() {
+    for (JsonNode node : PlanJson.listObjects(outputs)) {
+      if (PlanJson.getType(node).equals("GROUPING_FUNCTION")) {
+        SyntaxTrees.replaceNode(
+            node, (ObjectNode) factory.parseQuery("SELECT 0::BIGINT").at("/select_list/0"));
+      }
+    }
   }
 
   private void translateAggregate() {
