@@ -90,7 +90,7 @@ public enum Dataset {
     try (PlainDuckDb database = new PlainDuckDb()) {
       Path path = database.getDirectory().resolve("generated.parquet");
       database.execute(
-          "SET threads = 1; COPY ("
+          "SET threads = 1; SET memory_limit = '5GB'; COPY ("
               + file.source().prepareQuery(database.getDirectory())
               + "\n) TO "
               + Sql.quoteLiteral(path)
