@@ -9,6 +9,7 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.inspect.InspectionPlanner;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.PlanningEngineCache;
@@ -33,7 +34,11 @@ final class QueryBackend implements JobBackend {
         environment,
         request,
         submission.shouldRestart(),
-        head -> new QueryPlanner(environment, slotCount, planningEngines).defineJob(request, head));
+        head ->
+            request.inspection() != null
+                ? InspectionPlanner.defineJob(environment, request, slotCount)
+                : new QueryPlanner(environment, slotCount, planningEngines)
+                    .defineJob(request, head));
   }
 
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */

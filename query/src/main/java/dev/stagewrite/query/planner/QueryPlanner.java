@@ -31,7 +31,6 @@ import dev.stagewrite.query.input.InputResolver;
 import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.input.ReadOptions;
-import dev.stagewrite.query.inspect.InspectionPlanner;
 import dev.stagewrite.query.output.OutputTypes;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
@@ -110,9 +109,7 @@ public final class QueryPlanner {
 
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
-    if (request.inspection() != null) {
-      return InspectionPlanner.defineJob(environment, request, slotCount);
-    }
+
     checkInputNames(request);
     request.checkMode();
     Session session = new Session(request.timeZone(), environment.clock().millis());
