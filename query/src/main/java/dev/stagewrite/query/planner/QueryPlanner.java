@@ -15,7 +15,6 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
 import dev.stagewrite.query.analysis.BoundQuery;
-import dev.stagewrite.query.analysis.ParameterBinder;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.correction.BaseVersion;
 import dev.stagewrite.query.correction.CorrectionPlanner;
