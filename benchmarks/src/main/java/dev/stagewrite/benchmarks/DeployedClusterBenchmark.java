@@ -19,6 +19,10 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.inspect.TableVerifier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +59,15 @@ public final class DeployedClusterBenchmark implements Runnable {
 
   @Option(names = "--input", description = "The prefix that generate-input wrote.")
   private String input = "s3://warehouse/input";
+
+  @Option(names = "--sql-file", description = "A query to run in place of the invoice query.")
+  private @Nullable Path sqlFile;
+
+  @Option(names = "--with-input", description = "Adds or replaces an input: NAME=LOCATION.")
+  private Map<String, String> otherInputs = Map.of();
+
+  @Option(names = "--partition-by", description = "As in 'run'.")
+  private List<String> partitionBy = List.of();
 
   @Option(names = "--table", description = "The table to overwrite.")
   private String tableLocation = "s3://warehouse/invoice_lines";
@@ -116,6 +129,14 @@ public final class DeployedClusterBenchmark implements Runnable {
     }
   }
 
+  private String readQuery() {
+    try {
+      return sqlFile == null ? Workload.readInvoiceQuery() : Files.readString(sqlFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private CommitResult timeJob(Table table) {
     Location root = Location.parse(input);
     Map<String, List<Location>> inputs = new HashMap<>(Workload.getInputs(root));
@@ -126,9 +147,10 @@ public final class DeployedClusterBenchmark implements Runnable {
               .mapToObj(index -> Workload.getEventsFile(root, index))
               .toList());
     }
+    otherInputs.forEach((name, location) -> inputs.put(name, List.of(Location.parse(location))));
     QueryRequest query =
-        QueryRequest.of(
-                JobOpener.generateJobId(), table.getLocation(), Workload.readInvoiceQuery(), inputs)
+        QueryRequest.of(JobOpener.generateJobId(), table.getLocation(), readQuery(), inputs)
+            .withPartitionBy(partitionBy)
             .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
     CoordinatorClient client = CoordinatorClient.fromVariables(System.getenv()).orElseThrow();
     long startNanos = System.nanoTime();
