@@ -11,7 +11,7 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.input.csv.CsvOptions;
+import dev.stagewrite.query.source.csv.CsvOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

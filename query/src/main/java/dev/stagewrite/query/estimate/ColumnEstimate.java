@@ -1,6 +1,6 @@
 package dev.stagewrite.query.estimate;
 
-import dev.stagewrite.query.input.ValueRange;
+import dev.stagewrite.query.predicate.ValueRange;
 import java.math.BigDecimal;
 
 /**

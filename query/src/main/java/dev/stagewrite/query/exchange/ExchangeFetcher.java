@@ -7,7 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.exchange.block.BlockFile;
-import dev.stagewrite.query.input.ScratchFile;
+import dev.stagewrite.query.fetch.ScratchFile;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.ReadMode;

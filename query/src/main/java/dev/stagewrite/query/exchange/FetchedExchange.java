@@ -1,7 +1,7 @@
 package dev.stagewrite.query.exchange;
 
 import dev.stagewrite.query.exchange.block.BlockFile;
-import dev.stagewrite.query.input.ScratchFile;
+import dev.stagewrite.query.fetch.ScratchFile;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ReadMode;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.input.FetchedInput;
-import dev.stagewrite.query.input.InputFetcher;
+import dev.stagewrite.query.fetch.FetchedInput;
+import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ScanSource;

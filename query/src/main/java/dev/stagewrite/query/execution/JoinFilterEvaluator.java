@@ -3,8 +3,8 @@ package dev.stagewrite.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.plan.JoinFilter;
+import dev.stagewrite.query.predicate.InputFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.stagewrite.query.input;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.stagewrite.query.input.parquet.DefaultValue;
-import dev.stagewrite.query.input.parquet.FieldNode;
+import dev.stagewrite.query.parquet.FieldNode;
+import dev.stagewrite.query.type.DefaultValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +34,14 @@ public record FieldMapping(
    * Marks a column of {@code idsByName} whose nested fields changed, so that their names prove
    * nothing.
    */
-  static final int UNMATCHABLE_ID = -1;
+  public static final int UNMATCHABLE_ID = -1;
 
   /** Replaces the map that JSON omits by an empty one. */
   public FieldMapping {
     equalitySchemas = Objects.requireNonNullElse(equalitySchemas, Map.of());
   }
 
-  static FieldMapping of(
+  public static FieldMapping of(
       Schema schema,
       Map<String, Integer> idsByName,
       Map<String, Integer> nestedPartitionIds,
@@ -65,7 +65,8 @@ public record FieldMapping(
   }
 
   /** Refuses a file whose nested field would have to be filled in from its partition value. */
-  void checkNestedPartitionFields(InputFile file, List<SchemaElement> elements) throws IOException {
+  public void checkNestedPartitionFields(InputFile file, List<SchemaElement> elements)
+      throws IOException {
     if (nestedPartitionIds == null) {
       return;
     }
@@ -84,7 +85,7 @@ public record FieldMapping(
   }
 
   /** Returns the column's current name, or null if it was dropped. */
-  @Nullable String findName(FieldNode column) throws IOException {
+  public @Nullable String findName(FieldNode column) throws IOException {
     if (column.id() != null) {
       return namesById.get(column.id());
     }
@@ -105,7 +106,7 @@ public record FieldMapping(
   /**
    * Returns the current name of a nested field. A dropped field gets a name that matches no field.
    */
-  String getNestedName(FieldNode field) {
+  public String getNestedName(FieldNode field) {
     String name =
         field.id() == null
             ? ""

@@ -2,7 +2,7 @@ package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.parquet.DefaultValue;
+import dev.stagewrite.query.type.DefaultValue;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -18,10 +18,10 @@ import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** Maps Iceberg types to the DuckDB types in which inputs are read. */
-final class IcebergTypes {
+public final class IcebergTypes {
   private IcebergTypes() {}
 
-  static List<Column> toColumns(Schema schema) {
+  public static List<Column> toColumns(Schema schema) {
     return schema.columns().stream()
         .map(field -> new Column(field.name(), toSqlType(field)))
         .toList();
@@ -65,7 +65,7 @@ final class IcebergTypes {
   }
 
   /** Returns {@code value} and the initial defaults within {@code type}; null if all are NULL. */
-  static @Nullable DefaultValue findDefaults(Type type, @Nullable Object value) {
+  public static @Nullable DefaultValue findDefaults(Type type, @Nullable Object value) {
     Map<String, DefaultValue> children = new TreeMap<>();
     if (type.isNestedType()) {
       for (Types.NestedField field : type.asNestedType().fields()) {
@@ -81,7 +81,7 @@ final class IcebergTypes {
   }
 
   /** Returns text that DuckDB casts to the value, and that differs for different values. */
-  static @Nullable String formatValue(Type type, @Nullable Object value) {
+  public static @Nullable String formatValue(Type type, @Nullable Object value) {
     if (value instanceof ByteBuffer buffer) {
       return HexFormat.of().withPrefix("\\x").formatHex(ByteBuffers.toByteArray(buffer));
     }

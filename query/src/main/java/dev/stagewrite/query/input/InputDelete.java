@@ -24,7 +24,7 @@ public record InputDelete(
    */
   public record Equality(String fieldIds, String scope, long sequenceNumber) {}
 
-  InputFile toInputFile() {
+  public InputFile toInputFile() {
     return new InputFile(location, sizeBytes, null);
   }
 }

@@ -2,7 +2,8 @@ package dev.stagewrite.query.input;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.parquet.DefaultValue;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.type.DefaultValue;
 import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-/** Pins inputs and makes their files readable by the engine. */
+/** The stored description of a pinned input, and its division into batches. */
 @NullMarked
 package dev.stagewrite.query.input;
 

@@ -2,9 +2,9 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.InputFilter;
-import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.source.InputSource;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.input.InputFilter;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.predicate.InputFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.stagewrite.query.plan;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.query.input.InputFile;
-import dev.stagewrite.query.input.InputFilter;
+import dev.stagewrite.query.predicate.InputFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

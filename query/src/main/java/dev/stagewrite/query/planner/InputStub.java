@@ -6,7 +6,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.estimate.Estimator;
-import dev.stagewrite.query.input.ValueRange;
+import dev.stagewrite.query.predicate.ValueRange;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlType.Kind;
 import java.io.ByteArrayInputStream;

@@ -1,8 +1,8 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.estimate.Estimate;
-import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.source.InputSource;
 
 /**
  * An input that the query reads.

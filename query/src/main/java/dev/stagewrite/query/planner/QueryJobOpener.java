@@ -6,8 +6,8 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.input.InputInventory;
 import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.source.InputInventory;
 import java.util.ArrayList;
 import java.util.List;
 

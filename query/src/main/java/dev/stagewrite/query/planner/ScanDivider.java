@@ -3,7 +3,6 @@ package dev.stagewrite.query.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.input.FileBucket;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.plan.BatchDescription;
@@ -11,6 +10,7 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.SizingSettings;
+import dev.stagewrite.query.source.FileBucket;
 import dev.stagewrite.query.type.SqlType.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;

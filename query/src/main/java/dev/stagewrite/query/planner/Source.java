@@ -1,9 +1,9 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.estimate.Estimate;
-import dev.stagewrite.query.input.InputSource;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.source.InputSource;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,217 @@
+package dev.stagewrite.query.fetch;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.parquet.CopiedRowGroup;
+import dev.stagewrite.query.parquet.ParquetFooter;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.predicate.RowPredicate;
+import dev.stagewrite.query.type.SqlType;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.parquet.format.SchemaElement;
+
+/** Local copies of an input's files. Several engines may read them at once, until it is closed. */
+public final class FetchedInput implements AutoCloseable {
+  private static final String UNFETCHED_MESSAGE = "The query read a column that was not fetched";
+
+  private final InputFetcher fetcher;
+  private final PinnedInput input;
+  private final Set<String> columnNames;
+  private final ColumnConversions conversions;
+  private final List<LocalFile> localFiles = new ArrayList<>();
+  private final List<ScratchFile> files = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  /**
+   * A local file that holds adjacent rows of an input.
+   *
+   * @param mapping a prefix of the file, possibly empty, that is valid until the input is closed
+   */
+  public record LocalFile(
+      Path path, ByteBuffer mapping, List<SchemaElement> schema, List<CopiedRowGroup> rowGroups) {}
+
+  FetchedInput(InputFetcher fetcher, PinnedInput input, Set<String> columnNames) {
+    this.fetcher = fetcher;
+    this.input = input;
+    this.columnNames = columnNames;
+    conversions =
+        new ColumnConversions(
+            input.columns().stream()
+                .filter(column -> columnNames.contains(column.name()))
+                .toList());
+  }
+
+  ColumnConversions getConversions() {
+    return conversions;
+  }
+
+  void addFile(List<SchemaElement> schema, List<CopiedRowGroup> rowGroups, ScratchFile file) {
+    files.add(file);
+    localFiles.add(new LocalFile(file.getPath(), file.getMapping(), schema, rowGroups));
+  }
+
+  /** Returns the local file, if there is exactly one. */
+  public Optional<LocalFile> findOnlyFile() {
+    return localFiles.size() == 1 ? Optional.of(localFiles.get(0)) : Optional.empty();
+  }
+
+  /**
+   * As {@link #getSelectSql}, where {@code functionSql} returns the rows of the only file. The
+   * {@code unconvertedColumns} keep the function's types.
+   */
+  public String formatSelectFrom(String functionSql, Set<String> unconvertedColumns) {
+    return addPlaceholders(conversions.formatSelect(functionSql, unconvertedColumns));
+  }
+
+  /** Returns the conjunction of the input's filters and {@code addedFilters}. */
+  public RowPredicate createPredicate(List<InputFilter> addedFilters) {
+    return RowPredicate.parseFilters(
+        Stream.concat(input.filters().stream(), addedFilters.stream()).toList(), input.columns());
+  }
+
+  /** Returns whether the values of a local file's column of {@code storedType} are the input's. */
+  public boolean isUnconverted(String columnName, SqlType storedType) {
+    return conversions.isUnconverted(columnName, storedType);
+  }
+
+  /**
+   * Returns a SELECT of all columns of the input. Reading one that was not fetched is an error,
+   * which only {@code TRY(...)} can hide.
+   */
+  public String getSelectSql() {
+    if (isClosed) {
+      throw new IllegalStateException("Input '" + input.name() + "' is closed");
+    }
+    if (localFiles.isEmpty()) {
+      return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
+    }
+    return addPlaceholders(formatScans());
+  }
+
+  private String addPlaceholders(String fetchedSql) {
+    return input.columns().stream().allMatch(column -> columnNames.contains(column.name()))
+        ? fetchedSql
+        : formatSelect(
+                column ->
+                    columnNames.contains(column.name())
+                        ? Sql.quoteIdentifier(column.name())
+                        : formatPlaceholder(column))
+            + " FROM ("
+            + fetchedSql
+            + ")";
+  }
+
+  /**
+   * A cast that fails when it is evaluated. Unlike {@code error()} it is not volatile, so DuckDB
+   * still pushes filters down.
+   */
+  private static String formatPlaceholder(Column column) {
+    return Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name())
+        + "::INTEGER::VARCHAR::"
+        + column.type();
+  }
+
+  private String formatSelect(Function<Column, String> formatValue) {
+    return input.columns().stream()
+        .map(column -> formatValue.apply(column) + " AS " + Sql.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", ", "SELECT ", ""));
+  }
+
+  private String formatScans() {
+    boolean hasSeveralSchemas =
+        localFiles.stream().anyMatch(file -> !file.schema().equals(localFiles.get(0).schema()));
+    return conversions.formatSelect(
+        "read_parquet(%s, hive_partitioning = false, union_by_name = %s)"
+            .formatted(
+                Sql.quoteList(localFiles.stream().map(LocalFile::path).toList()),
+                hasSeveralSchemas),
+        Set.of());
+  }
+
+  /**
+   * Creates or replaces the view that has the input's name. It must not be read after {@link
+   * #close}.
+   */
+  public void attachView(Engine engine) {
+    engine.execute(Sql.formatView(input.name(), getSelectSql()));
+  }
+
+  /** Attaches the view under the input's name and under {@code alias}. */
+  public void attachView(Engine engine, String alias) {
+    attachView(engine);
+    if (!alias.equalsIgnoreCase(input.name())) {
+      engine.execute(Sql.formatView(alias, "FROM " + Sql.quoteIdentifier(input.name())));
+    }
+  }
+
+  /** Returns whether a query failed because it read a column that was not fetched. */
+  public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
+    return String.valueOf(failure.getMessage())
+        .contains("Could not convert string '" + UNFETCHED_MESSAGE);
+  }
+
+  /**
+   * Returns an error that names the object if a query failed because one of the files is corrupt,
+   * and otherwise {@code failure}. It may read the input again.
+   */
+  public StagewriteException explainFailure(StagewriteException failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (!(failure.getCause() instanceof SQLException)
+        || isUnfetchedColumnFailure(failure)
+        || localFiles.isEmpty()
+        || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
+      return failure;
+    }
+    List<InputFile> suspects = input.files();
+    Optional<StagewriteException> scanFailure = findScanFailure();
+    while (scanFailure.isPresent() && suspects.size() > 1) {
+      List<InputFile> firstHalf = suspects.subList(0, suspects.size() / 2);
+      try (FetchedInput half = fetcher.fetchInput(input.withFiles(firstHalf), columnNames)) {
+        Optional<StagewriteException> halfFailure = half.findScanFailure();
+        suspects =
+            halfFailure.isPresent()
+                ? firstHalf
+                : suspects.subList(firstHalf.size(), suspects.size());
+        scanFailure = halfFailure.isPresent() ? halfFailure : scanFailure;
+      }
+    }
+    return scanFailure.isEmpty()
+        ? failure
+        : ParquetFooter.createCorruptException(suspects.get(0).location(), scanFailure.get());
+  }
+
+  private Optional<StagewriteException> findScanFailure() {
+    if (localFiles.isEmpty()) {
+      return Optional.empty();
+    }
+    // A new engine, because some corrupt content invalidates the one that read it.
+    try (Engine engine = new Engine(fetcher.getScratchRoot(), 1)) {
+      try {
+        engine.query("SELECT max(hash(COLUMNS(*))) FROM (" + formatScans() + ")", row -> true);
+        return Optional.empty();
+      } catch (StagewriteException e) {
+        return Optional.of(e);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    files.forEach(ScratchFile::close);
+    files.clear();
+  }
+}

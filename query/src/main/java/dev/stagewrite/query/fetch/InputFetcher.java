@@ -1,0 +1,168 @@
+package dev.stagewrite.query.fetch;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.parquet.FileSelection;
+import dev.stagewrite.query.parquet.FooterCache;
+import dev.stagewrite.query.parquet.ParquetAssembler;
+import dev.stagewrite.query.parquet.ParquetFooter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.parquet.format.SchemaElement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the needed columns and row groups of an input to local files. It needs no engine.
+ * Thread-safe.
+ */
+public final class InputFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InputFetcher.class);
+
+  /** The number of files whose footers are held in memory together. */
+  private static final int WINDOW_FILE_COUNT = 256;
+
+  private static final int FOOTER_CONCURRENCY = 32;
+  private static final int CHUNK_CONCURRENCY = 8;
+
+  private final Environment environment;
+  private final Path scratchRoot;
+  private final Function<String, Location> attachments;
+
+  /**
+   * Creates a fetcher.
+   *
+   * @param scratchRoot that of the engines that will read the files
+   * @param attachments returns the location of a plan attachment
+   */
+  public InputFetcher(
+      Environment environment, Path scratchRoot, Function<String, Location> attachments) {
+    this.environment = environment;
+    this.scratchRoot = scratchRoot;
+    this.attachments = attachments;
+  }
+
+  /** Creates a fetcher for inputs that are not CSV. */
+  public InputFetcher(Environment environment, Path scratchRoot) {
+    this(
+        environment,
+        scratchRoot,
+        name -> {
+          throw new IllegalStateException("No plan holds attachment " + name);
+        });
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  Path getScratchRoot() {
+    return scratchRoot;
+  }
+
+  /** Fetches the top-level columns {@code columnNames}. Every request checks the pinned ETag. */
+  public FetchedInput fetchInput(PinnedInput input, Set<String> columnNames) {
+    return fetchInput(input, columnNames, file -> Optional.of(readFooter(file)));
+  }
+
+  /**
+   * Fetches only the files for which {@code footerReader}, which is called concurrently, returns a
+   * footer.
+   */
+  public FetchedInput fetchInput(
+      PinnedInput input,
+      Set<String> columnNames,
+      Function<InputFile, Optional<ParquetFooter>> footerReader) {
+    Location table = input.credentialSource();
+    if (table != null && !environment.catalogs().getClient(table).hasCredentials(table)) {
+      environment.catalogs().getClient(table).findTable(table);
+    }
+    FetchedInput fetched = new FetchedInput(this, input, columnNames);
+    FileSelector selector = new FileSelector(input, fetched.getConversions());
+    try {
+      for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
+        List<InputFile> files =
+            input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
+        List<Optional<ParquetFooter>> footers =
+            environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
+        List<BitSet> bitmaps = DeletedRows.readBitmaps(this, input.withFiles(files));
+        List<FileSelection> selections = new ArrayList<>();
+        for (int index = 0; index < files.size(); index++) {
+          InputFile file = files.get(index);
+          BitSet deletedRows = bitmaps.get(index);
+          footers
+              .get(index)
+              .flatMap(footer -> selector.selectParts(file, footer, deletedRows))
+              .ifPresent(selections::add);
+        }
+        copySelections(selections, fetched);
+      }
+      return fetched;
+    } catch (IOException e) {
+      fetched.close();
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Cannot store the files of input '" + input.name() + "' in " + scratchRoot + ": " + e,
+          e);
+    } catch (RuntimeException e) {
+      fetched.close();
+      throw e;
+    }
+  }
+
+  /** Only adjacent files of one schema share a copy, which keeps the rows in input order. */
+  private void copySelections(List<FileSelection> selections, FetchedInput fetched)
+      throws IOException {
+    List<List<SchemaElement>> schemas = selections.stream().map(FileSelection::getSchema).toList();
+    int start = 0;
+    for (int end = 1; end <= selections.size(); end++) {
+      if (end == selections.size() || !schemas.get(end).equals(schemas.get(start))) {
+        ParquetAssembler assembler = new ParquetAssembler(selections.subList(start, end));
+        fetched.addFile(schemas.get(start), assembler.getRowGroups(), writeFile(assembler));
+        start = end;
+      }
+    }
+  }
+
+  private ParquetFooter readFooter(InputFile file) {
+    return FooterCache.getFooter(
+        environment.store(),
+        file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()),
+        file.etag(),
+        file.sizeBytes());
+  }
+
+  private ScratchFile writeFile(ParquetAssembler assembler) throws IOException {
+    try {
+      Optional<ScratchFile> file = ScratchFile.allocateInMemory(assembler.getSizeBytes());
+      if (file.isPresent()) {
+        return writeFile(assembler, file.get());
+      }
+    } catch (IOException e) {
+      LOGGER.debug("The memory file system is full; using {}", scratchRoot, e);
+    }
+    return writeFile(assembler, ScratchFile.allocateOnDisk(scratchRoot, assembler.getSizeBytes()));
+  }
+
+  private ScratchFile writeFile(ParquetAssembler assembler, ScratchFile file) throws IOException {
+    try (FileChannel channel = file.openChannel()) {
+      assembler.writeFile(
+          channel, file.createSink(channel), environment.parallelism().limitTo(CHUNK_CONCURRENCY));
+      return file;
+    } catch (IOException | RuntimeException e) {
+      file.deleteFile();
+      throw e;
+    }
+  }
+}

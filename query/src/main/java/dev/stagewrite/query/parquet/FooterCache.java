@@ -1,0 +1,69 @@
+package dev.stagewrite.query.parquet;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.query.engine.MemoryBudget;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The footers that this process read most recently. An entry never becomes stale: its key has the
+ * object's ETag, and an object without one is immutable. Callers must not modify a footer from it.
+ */
+public final class FooterCache {
+  /** A decoded footer takes about ten times its stored size, so this is a 32nd of the heap. */
+  private static final long LIMIT_BYTES = Math.min(8 << 20, MemoryBudget.FOOTER_HEAP_BYTES / 4);
+
+  private static final Map<Key, ParquetFooter> FOOTERS = new LinkedHashMap<>(16, 0.75f, true);
+  private static long sizeBytes;
+
+  private record Key(Location location, @Nullable String etag, long sizeBytes) {}
+
+  private FooterCache() {}
+
+  /** As {@link ParquetFooter#read(ObjectStore, Location, String, long)}, through the cache. */
+  public static ParquetFooter getFooter(
+      ObjectStore store, Location location, @Nullable String etag, long objectBytes) {
+    return getFooter(
+        store,
+        location,
+        etag,
+        objectBytes,
+        () -> ParquetFooter.read(store, location, etag, objectBytes));
+  }
+
+  /** Returns the cached footer, or else that of {@code reader}. */
+  public static ParquetFooter getFooter(
+      ObjectStore store,
+      Location location,
+      @Nullable String etag,
+      long objectBytes,
+      Supplier<ParquetFooter> reader) {
+    Key key = new Key(location, etag, objectBytes);
+    ParquetFooter cached = findFooter(key);
+    if (cached != null) {
+      return cached.copyWithoutContent(store);
+    }
+    ParquetFooter footer = reader.get();
+    addFooter(key, footer.copyWithoutContent(store));
+    return footer;
+  }
+
+  private static synchronized @Nullable ParquetFooter findFooter(Key key) {
+    return FOOTERS.get(key);
+  }
+
+  private static synchronized void addFooter(Key key, ParquetFooter footer) {
+    if (FOOTERS.putIfAbsent(key, footer) == null) {
+      sizeBytes += footer.getSizeBytes();
+    }
+    for (Iterator<ParquetFooter> oldest = FOOTERS.values().iterator();
+        sizeBytes > LIMIT_BYTES;
+        oldest.remove()) {
+      sizeBytes -= oldest.next().getSizeBytes();
+    }
+  }
+}

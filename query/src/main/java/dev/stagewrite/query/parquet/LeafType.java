@@ -1,0 +1,164 @@
+package dev.stagewrite.query.parquet;
+
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlType.Kind;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.MilliSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meaning of a primitive Parquet column.
+ *
+ * @param annotations the column's physical and logical type, in one form for all writers
+ * @param type null for a timestamp of which the file does not say whether it is an instant
+ * @param timeScale the number of fractional digits of the seconds of a stored time or duration
+ * @param legacyTimeZone the writer's time zone if values are in the legacy calendar; otherwise null
+ */
+public record LeafType(
+    SchemaElement annotations,
+    @Nullable SqlType type,
+    int timeScale,
+    @Nullable String legacyTimeZone) {
+  /** Stands for a logical type that cannot be read. */
+  static final SqlType UNSUPPORTED = SqlType.parse("UNSUPPORTED");
+
+  private static final int MILLIS = 3;
+  private static final int MICROS = 6;
+  private static final int NANOS = 9;
+
+  static LeafType of(SchemaElement element, ArrowField arrow, WriterMetadata writer) {
+    SchemaElement annotations = LeafAnnotations.normalizeLeaf(element);
+    SqlType type =
+        LeafAnnotations.isUnknown(element) ? UNSUPPORTED : LeafAnnotations.getType(annotations);
+    int timeScale = findTimeScale(annotations);
+    if (type.equals(SqlType.BIGINT) && arrow.durationScale() != null) {
+      return new LeafType(annotations, SqlType.of(Kind.INTERVAL), arrow.durationScale(), null);
+    }
+    if ((type.getKind() == Kind.TIME || type.getKind() == Kind.TIMETZ)
+        && writer.isTimedelta(element.getName())) {
+      return new LeafType(annotations, SqlType.of(Kind.INTERVAL), timeScale, null);
+    }
+    if (type.equals(SqlType.TIMESTAMP) && !annotations.isSetLogicalType()) {
+      if (writer.isFromSpark() || Objects.equals(arrow.hasTimeZone(), true)) {
+        type = SqlType.TIMESTAMPTZ;
+      } else if (arrow.hasTimeZone() == null) {
+        return new LeafType(annotations, null, timeScale, null);
+      }
+    }
+    boolean isLegacy =
+        (type.equals(SqlType.DATE) || type.equals(SqlType.TIMESTAMPTZ))
+            && writer.usesLegacyCalendar(element.getType());
+    return new LeafType(annotations, type, timeScale, isLegacy ? writer.getLegacyTimeZone() : null);
+  }
+
+  private static int findTimeScale(SchemaElement element) {
+    LogicalType logical = element.getLogicalType();
+    if (logical != null && (logical.isSetTIMESTAMP() || logical.isSetTIME())) {
+      TimeUnit unit =
+          logical.isSetTIME() ? logical.getTIME().getUnit() : logical.getTIMESTAMP().getUnit();
+      return unit.isSetMILLIS() ? MILLIS : unit.isSetNANOS() ? NANOS : MICROS;
+    }
+    ConvertedType converted = element.getConverted_type();
+    return converted == ConvertedType.TIMESTAMP_MILLIS || converted == ConvertedType.TIME_MILLIS
+        ? MILLIS
+        : MICROS;
+  }
+
+  public Kind getKind() {
+    return type == null ? Kind.TIMESTAMP : type.getKind();
+  }
+
+  /** Returns whether the values are timestamps of any unit, with or without a time zone. */
+  public boolean isTimestamp() {
+    return switch (getKind()) {
+      case TIMESTAMP, TIMESTAMPTZ, TIMESTAMP_NS, TIMESTAMPTZ_NS -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@link #formatValue} computes the value from the stored number. */
+  boolean needsConversion(SqlType target) {
+    return switch (target.getKind()) {
+      case TIMESTAMP, TIMESTAMPTZ ->
+          legacyTimeZone != null
+              || (isTimestamp() && timeScale == NANOS)
+              || (annotations.getType() == Type.INT96 && target.getKind() == Kind.TIMESTAMPTZ);
+      case TIMESTAMPTZ_NS -> legacyTimeZone != null || annotations.getType() == Type.INT96;
+      case DATE, TIMESTAMP_NS -> legacyTimeZone != null;
+      case TIME -> getKind() == Kind.TIME_NS;
+      case INTERVAL ->
+          getKind() == Kind.INTERVAL && annotations.getType() != Type.FIXED_LEN_BYTE_ARRAY;
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns the annotations under which a copy of the column is read. They agree with {@code
+   * target} where a cast would escape the bytes of a string or apply the time zone.
+   */
+  SchemaElement toElement(SqlType target) {
+    SchemaElement element = annotations.deepCopy();
+    Kind kind = target.getKind();
+    if (needsConversion(target) || (kind == Kind.BLOB && getKind() != Kind.NULL)) {
+      element.setConverted_type(null).unsetLogicalType();
+    } else if (kind == Kind.VARCHAR && element.getType() == Type.BYTE_ARRAY) {
+      element.setConverted_type(ConvertedType.UTF8).unsetLogicalType();
+    } else if (isTimestamp() && element.getType() == Type.INT64) {
+      TimeUnit unit =
+          element.isSetLogicalType()
+              ? element.getLogicalType().getTIMESTAMP().getUnit()
+              : timeScale == MILLIS
+                  ? TimeUnit.MILLIS(new MilliSeconds())
+                  : TimeUnit.MICROS(new MicroSeconds());
+      element
+          .setConverted_type(null)
+          .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(isInstant(target), unit)));
+    }
+    return element;
+  }
+
+  private static boolean isInstant(SqlType type) {
+    return type.getKind() == Kind.TIMESTAMPTZ || type.getKind() == Kind.TIMESTAMPTZ_NS;
+  }
+
+  /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
+  String formatValue(String value, SqlType target) {
+    if (!needsConversion(target)) {
+      return value;
+    }
+    if (getKind() == Kind.DATE) {
+      return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
+    }
+    String micros = formatMicros(value);
+    return switch (target.getKind()) {
+      case INTERVAL -> "to_microseconds(" + micros + ")";
+      case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
+      default ->
+          (isInstant(target) ? "make_timestamptz(" : "make_timestamp(")
+              + (legacyTimeZone == null
+                  ? micros
+                  : LegacyCalendar.formatMicros(micros, legacyTimeZone))
+              + ")";
+    };
+  }
+
+  /**
+   * Nanoseconds are rounded down. DuckDB's casts round to the nearest, possibly into another year.
+   */
+  private String formatMicros(String value) {
+    if (annotations.getType() == Type.INT96) {
+      return "epoch_us(" + value + ")";
+    }
+    return timeScale == NANOS
+        ? "(" + value + " // 1000 - (" + value + " % 1000 < 0)::BIGINT)"
+        : "(" + value + "::BIGINT * " + BigDecimal.ONE.movePointRight(MICROS - timeScale) + ")";
+  }
+}

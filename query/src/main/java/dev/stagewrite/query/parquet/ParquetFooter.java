@@ -1,0 +1,296 @@
+package dev.stagewrite.query.parquet;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.RangeSink;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+import org.apache.iceberg.io.ByteBufferInputStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated footer of a Parquet object, with the last bytes of the object that were read for
+ * it.
+ */
+public final class ParquetFooter {
+  /** Tells the user what to give in place of an unsupported location. */
+  public static final String SUPPORTED_INPUTS =
+      "An input is an Iceberg table, or files and prefixes that are all Parquet or all CSV (.csv, .tsv)";
+
+  static final int MAGIC = 0x31524150;
+  static final int MAGIC_BYTES = 4;
+  static final int TRAILER_BYTES = 8;
+  private static final int ENCRYPTED_MAGIC = 0x45524150;
+  private static final int MAXIMUM_FOOTER_BYTES = 256 << 20;
+  private static final int TAIL_BYTES = 64 << 10;
+  private static final int WHOLE_READ_LIMIT_BYTES = 256 << 10;
+
+  private final ObjectStore store;
+  private final Location location;
+  private final @Nullable String etag;
+  private final long tailOffset;
+  private final byte[] tail;
+  private final FileMetaData metadata;
+  private final WriterMetadata writerMetadata;
+  private final List<ParquetField> fields;
+  private final List<StatisticsOrder> statisticsOrders;
+
+  private ParquetFooter(
+      ObjectStore store,
+      Location location,
+      @Nullable String etag,
+      long sizeBytes,
+      int tailBytes,
+      IntConsumer beforeRead)
+      throws IOException {
+    this.store = store;
+    this.location = location;
+    this.etag = etag;
+    if (sizeBytes < MAGIC_BYTES + TRAILER_BYTES) {
+      throw new IOException("it has only " + sizeBytes + " bytes");
+    }
+    int readBytes = (int) Math.min(sizeBytes, tailBytes);
+    beforeRead.accept(readBytes);
+    tail = discardPartialFooter(store.readBytes(location, etag, sizeBytes - readBytes, readBytes));
+    tailOffset = sizeBytes - tail.length;
+    ByteBuffer trailer = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN);
+    int magic = trailer.getInt(tail.length - MAGIC_BYTES);
+    if (magic != MAGIC) {
+      throw new IOException(
+          magic == ENCRYPTED_MAGIC
+              ? "it is encrypted"
+              : "it does not end with PAR1, so it is truncated or has another format. "
+                  + SUPPORTED_INPUTS);
+    }
+    int length = getFooterLength(tail);
+    long offset = sizeBytes - TRAILER_BYTES - length;
+    if (length <= 0 || length > MAXIMUM_FOOTER_BYTES || offset < MAGIC_BYTES) {
+      throw new IOException("its footer length " + length + " is invalid");
+    }
+    beforeRead.accept(length);
+    // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
+    metadata =
+        Util.readFileMetaData(
+            ByteBufferInputStream.wrap(
+                offset >= tailOffset
+                    ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
+                    : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
+    writerMetadata = new WriterMetadata(metadata);
+    fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
+    checkRowGroups(offset);
+    statisticsOrders = new ArrayList<>();
+    fields.forEach(field -> field.node().forEachLeaf(this::removeInvalidBounds));
+  }
+
+  private ParquetFooter(ParquetFooter original, ObjectStore store) {
+    this.store = store;
+    location = original.location;
+    etag = original.etag;
+    tail =
+        Arrays.copyOfRange(
+            original.tail, original.tail.length - TRAILER_BYTES, original.tail.length);
+    tailOffset = original.tailOffset + original.tail.length - TRAILER_BYTES;
+    metadata = original.metadata;
+    writerMetadata = original.writerMetadata;
+    fields = original.fields;
+    statisticsOrders = original.statisticsOrders;
+  }
+
+  /** Returns a footer with the same metadata, which reads all chunks from {@code otherStore}. */
+  ParquetFooter copyWithoutContent(ObjectStore otherStore) {
+    return new ParquetFooter(this, otherStore);
+  }
+
+  /** Handles the chunks of the next leaf, so that no reader sees bounds of an undefined order. */
+  private void removeInvalidBounds(LeafType leaf) {
+    int index = statisticsOrders.size();
+    StatisticsOrder order =
+        StatisticsOrder.of(
+            leaf,
+            index < metadata.getColumn_ordersSize()
+                && metadata.getColumn_orders().get(index).isSetTYPE_ORDER());
+    statisticsOrders.add(order);
+    for (RowGroup rowGroup : metadata.getRow_groups()) {
+      ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
+      if (column.isSetStatistics()) {
+        order.removeInvalidBounds(column.getStatistics());
+      }
+    }
+  }
+
+  StatisticsOrder getStatisticsOrder(int leafIndex) {
+    return statisticsOrders.get(leafIndex);
+  }
+
+  public WriterMetadata getWriterMetadata() {
+    return writerMetadata;
+  }
+
+  /** Keeps only the trailer of a footer that is read again, since that read may wait for memory. */
+  private static byte[] discardPartialFooter(byte[] tail) {
+    return getFooterLength(tail) > tail.length - TRAILER_BYTES
+        ? Arrays.copyOfRange(tail, tail.length - TRAILER_BYTES, tail.length)
+        : tail;
+  }
+
+  private static int getFooterLength(byte[] tail) {
+    return ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - TRAILER_BYTES);
+  }
+
+  /** Reads a footer, usually in one request. The error for a malformed one names the object. */
+  public static ParquetFooter read(
+      ObjectStore store, Location location, @Nullable String etag, long sizeBytes) {
+    return read(
+        store,
+        location,
+        etag,
+        sizeBytes,
+        sizeBytes <= WHOLE_READ_LIMIT_BYTES ? WHOLE_READ_LIMIT_BYTES : TAIL_BYTES,
+        unused -> {});
+  }
+
+  /**
+   * Reads a footer, in one request if {@link #getSizeBytes} is at most {@code tailBytes}.
+   *
+   * @param beforeRead gets the size of the tail, and then that of the footer; it may block
+   */
+  public static ParquetFooter read(
+      ObjectStore store,
+      Location location,
+      @Nullable String etag,
+      long sizeBytes,
+      int tailBytes,
+      IntConsumer beforeRead) {
+    try {
+      return new ParquetFooter(store, location, etag, sizeBytes, tailBytes, beforeRead);
+    } catch (IOException e) {
+      throw createCorruptException(location, e);
+    }
+  }
+
+  /** Returns the error for an object whose content cannot be read. */
+  public static StagewriteException createCorruptException(Location location, Exception cause) {
+    return new StagewriteException(
+        ErrorCode.INVALID_INPUT,
+        "Cannot read " + location + " as Parquet: " + cause.getMessage(),
+        cause);
+  }
+
+  private void checkRowGroups(long footerOffset) throws IOException {
+    if (metadata.isSetEncryption_algorithm()) {
+      throw new IOException("it is encrypted");
+    }
+    int leafCount = fields.stream().mapToInt(ParquetField::leafCount).sum();
+    long rowCount = 0;
+    for (RowGroup rowGroup : metadata.getRow_groups()) {
+      if (rowGroup.getColumnsSize() != leafCount || leafCount == 0 || rowGroup.getNum_rows() < 0) {
+        throw new IOException("a row group does not match its schema");
+      }
+      rowCount += rowGroup.getNum_rows();
+      for (ColumnChunk chunk : rowGroup.getColumns()) {
+        ColumnMetaData column = chunk.getMeta_data();
+        if (column == null
+            || (rowGroup.getNum_rows() > 0
+                && (getOffset(column) < MAGIC_BYTES
+                    || column.getTotal_compressed_size() <= 0
+                    || column.getTotal_compressed_size() > footerOffset - getOffset(column)))) {
+          throw new IOException("a column chunk lies outside the file");
+        }
+        if (column.getNum_values() < rowGroup.getNum_rows()) {
+          throw new IOException("a column chunk has fewer values than its row group has rows");
+        }
+      }
+    }
+    if (rowCount != metadata.getNum_rows()) {
+      throw new IOException(
+          "its row groups have "
+              + rowCount
+              + " rows, but its footer states "
+              + metadata.getNum_rows());
+    }
+  }
+
+  public Location getLocation() {
+    return location;
+  }
+
+  /** Returns the number of bytes from the start of the footer to the end of the object. */
+  public int getSizeBytes() {
+    return getFooterLength(tail) + TRAILER_BYTES;
+  }
+
+  public FileMetaData getMetadata() {
+    return metadata;
+  }
+
+  public List<ParquetField> getFields() {
+    return fields;
+  }
+
+  /** Returns the position of the first byte of a row group. */
+  public static long getOffset(RowGroup rowGroup) {
+    long offset = Long.MAX_VALUE;
+    for (ColumnChunk chunk : rowGroup.getColumns()) {
+      offset = Math.min(offset, getOffset(chunk.getMeta_data()));
+    }
+    return offset;
+  }
+
+  static long getOffset(ColumnMetaData column) {
+    long dictionaryOffset = column.getDictionary_page_offset();
+    return dictionaryOffset >= MAGIC_BYTES
+            && (dictionaryOffset < column.getData_page_offset()
+                || column.getData_page_offset() == 0)
+        ? dictionaryOffset
+        : column.getData_page_offset();
+  }
+
+  /** Reads the rest of the object, and returns the CRC32C of all of its bytes. */
+  public int computeCrc32c() {
+    CRC32C checksum = new CRC32C();
+    AtomicLong nextPosition = new AtomicLong();
+    if (tailOffset > 0) {
+      store.readRange(
+          location,
+          etag,
+          0,
+          tailOffset,
+          (position, data) -> {
+            // A retry delivers some bytes again.
+            data.position(
+                data.position() + (int) Math.min(data.remaining(), nextPosition.get() - position));
+            nextPosition.addAndGet(data.remaining());
+            checksum.update(data);
+          });
+    }
+    checksum.update(tail);
+    return (int) checksum.getValue();
+  }
+
+  /** Returns whether the bytes from {@code offset} need no further request. */
+  boolean isCached(long offset) {
+    return offset >= tailOffset;
+  }
+
+  void readRange(long offset, long length, RangeSink sink) throws IOException {
+    if (isCached(offset)) {
+      sink.write(offset, ByteBuffer.wrap(tail, (int) (offset - tailOffset), (int) length));
+    } else {
+      store.readRange(location, etag, offset, length, sink);
+    }
+  }
+}

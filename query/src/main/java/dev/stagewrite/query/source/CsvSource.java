@@ -1,0 +1,192 @@
+package dev.stagewrite.query.source;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.source.csv.CsvOptions;
+import dev.stagewrite.query.source.csv.CsvTable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** Small CSV files, parsed once into one Parquet file that is stored with the plan. */
+public final class CsvSource implements InputSource {
+  private static final int SIZE_LIMIT_BYTES = 256_000_000;
+  private static final Pattern NAME_PATTERN = Pattern.compile("(?is).*\\.(csv|tsv)(\\.gz)?");
+
+  private final CsvOptions options;
+  private final CsvTable table;
+  private final PinnedInput input;
+  private final Payload content;
+
+  CsvSource(
+      ObjectStore store,
+      Engine engine,
+      CsvOptions options,
+      List<ObjectInfo> files,
+      String attachmentName) {
+    this.options = options;
+    checkSize(files.stream().mapToLong(ObjectInfo::sizeBytes).sum());
+    Path path = engine.getDirectory().resolve("csv-input");
+    table = new CsvTable(engine, options);
+    try (table) {
+      long sizeBytes = 0;
+      for (ObjectInfo file : files) {
+        byte[] text = readFile(store, file, path);
+        sizeBytes += text.length;
+        checkSize(sizeBytes);
+        table.addFile(file.location(), text);
+      }
+      String sql = formatSelect(files.stream().map(ObjectInfo::location).toList());
+      engine.execute(
+          "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)"
+              .formatted(sql, Sql.quoteLiteral(path)));
+      content = Payload.of(Files.readAllBytes(path));
+      InputFile file =
+          new InputFile(
+              files.get(0).location(),
+              Files.size(path),
+              null,
+              Map.of(),
+              null,
+              null,
+              List.of(0L),
+              attachmentName);
+      input = PinnedInput.ofParquet(options.inputName(), engine.describeQuery(sql), List.of(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      ScratchDirectory.deleteRecursively(path);
+    }
+  }
+
+  private void checkSize(long sizeBytes) {
+    if (sizeBytes > SIZE_LIMIT_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "CSV input '%s' has at least %d bytes, above the limit of %d; convert it to Parquet",
+          options.inputName(), sizeBytes, SIZE_LIMIT_BYTES);
+    }
+  }
+
+  private static byte[] readFile(ObjectStore store, ObjectInfo file, Path path) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            path,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
+      store.readRange(file.location(), file.etag(), 0, file.sizeBytes(), RangeSink.of(channel));
+    }
+    try (InputStream stored = Files.newInputStream(path);
+        InputStream text =
+            file.location().getName().matches("(?is).*\\.gz")
+                ? new GZIPInputStream(stored)
+                : stored) {
+      return text.readNBytes(SIZE_LIMIT_BYTES + 1);
+    } catch (ZipException | EOFException e) {
+      throw StagewriteException.ofInvalidInput("Cannot decompress %s: %s", file.location(), e);
+    }
+  }
+
+  /** As with Parquet, a column of the files hides a directory column of the same name. */
+  private String formatSelect(List<Location> locations) {
+    List<String> items = new ArrayList<>(table.formatSelectList());
+    DirectoryColumns directories = new DirectoryColumns(locations);
+    for (Column column : directories.getColumns()) {
+      if (!table.hasColumn(column.name())) {
+        List<String> values =
+            locations.stream()
+                .map(location -> directories.getValues(location).get(column.name()))
+                .map(value -> value == null ? "NULL" : Sql.quoteLiteral(value))
+                .toList();
+        items.add(
+            "%s[file_index + 1]::%s AS %s"
+                .formatted(values, column.type(), Sql.quoteIdentifier(column.name())));
+      }
+    }
+    return "SELECT " + String.join(", ", items) + " FROM " + CsvTable.NAME;
+  }
+
+  static boolean isCsv(Location location) {
+    return NAME_PATTERN.matcher(location.uri()).matches();
+  }
+
+  /**
+   * Refuses the input if its first row may be data, which would be lost. See journal/csv-inputs.md.
+   *
+   * @param usesColumnNames whether the query refers to a column of this input by name
+   * @param resultNames the column names of the query's result
+   * @param tableNames the column names of the existing output table
+   */
+  public void checkHeader(
+      BooleanSupplier usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
+    List<String> names = input.columns().stream().map(Column::name).toList();
+    boolean namesResultColumns = resultNames.containsAll(names) && tableNames.containsAll(names);
+    if (!table.hasCertainHeader() && !namesResultColumns && !usesColumnNames.getAsBoolean()) {
+      throw StagewriteException.ofInvalidInput(
+          "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. Pass %s (or false), or use one of its column names in the query",
+          names,
+          input.name(),
+          input.files().get(0).location(),
+          options.formatArgument("header=true"));
+    }
+  }
+
+  Payload getContent() {
+    return content;
+  }
+
+  @Override
+  public List<Column> getColumns() {
+    return input.columns();
+  }
+
+  @Override
+  public long sumSizeBytes() {
+    return input.sumSizeBytes();
+  }
+
+  @Override
+  public List<String> getPartitionColumns() {
+    return List.of();
+  }
+
+  @Override
+  public boolean isTable(Location table) {
+    return false;
+  }
+
+  @Override
+  public List<PartialColumn> checkColumns(Set<String> columnNames) {
+    table.refuseAmbiguousColumns(columnNames);
+    return List.of();
+  }
+
+  @Override
+  public PinnedInput pinInput(List<InputFilter> filters) {
+    return input;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.stagewrite.query.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.storage.Location;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@code name=value} directories of a path. */
+final class HivePath {
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  private static final Pattern LITERAL_PERCENT_PATTERN = Pattern.compile("%(?![0-9A-Fa-f]{2})");
+
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private HivePath() {}
+
+  /** Returns the values by column name, outermost first. */
+  static Map<String, @Nullable String> parseValues(Location file) {
+    Map<String, @Nullable String> values = new LinkedHashMap<>();
+    String[] segments = file.uri().split("/", -1);
+    for (int index = 0; index < segments.length - 1; index++) {
+      int separator = segments[index].indexOf('=');
+      if (separator > 0) {
+        String value = segments[index].substring(separator + 1);
+        values.put(
+            decodeText(segments[index].substring(0, separator)),
+            value.equals(NULL_VALUE) ? null : decodeText(value));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * Hive escapes with percent signs, and a plus sign is itself. Escapes that are not UTF-8 stay,
+   * because replacing them would merge different values.
+   */
+  private static String decodeText(String text) {
+    String decoded =
+        URLDecoder.decode(
+            LITERAL_PERCENT_PATTERN.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    return decoded.indexOf(REPLACEMENT_CHARACTER) < 0 ? decoded : text;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.stagewrite.query.source;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.parquet.ParquetFooter;
+import java.io.IOException;
+import java.nio.file.FileSystemLoopException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * Selects the data files below a prefix, and refuses a prefix whose files would give missing or
+ * repeated rows.
+ */
+public final class InputListing {
+  private static final Pattern HIDDEN_PATTERN =
+      Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
+  private static final Pattern GLOB_PATTERN = Pattern.compile("[*?\\[{]");
+  private static final List<String> EXTENSIONS = List.of(".parquet", ".csv", ".tsv");
+
+  private InputListing() {}
+
+  static List<ObjectInfo> listFiles(Environment environment, String name, Location prefix) {
+    Supplier<List<ObjectInfo>> listing =
+        environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
+    TableDirectories.checkAncestors(environment, name, prefix);
+    if (prefix.isLocal()) {
+      checkLinks(name, prefix.toPath());
+    }
+    Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
+    for (ObjectInfo object : listing.get()) {
+      objectsByPath.put(prefix.relativize(object.location()).orElse(""), object);
+    }
+    UncommittedWrites writes = new UncommittedWrites(name, prefix, objectsByPath);
+    List<ObjectInfo> files = new ArrayList<>();
+    objectsByPath.forEach(
+        (path, object) -> {
+          TableDirectories.checkDescendant(name, prefix, path);
+          if (HIDDEN_PATTERN.matcher(path).find()) {
+            writes.checkHiddenFile(path);
+          } else {
+            checkNotCopy(name, object, path, objectsByPath);
+            writes.checkDataFile(path);
+            files.add(object);
+          }
+        });
+    writes.checkRemovedFiles(environment);
+    if (files.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has no files at %s%s",
+          name,
+          prefix,
+          GLOB_PATTERN.matcher(prefix.uri()).find()
+              ? ". Glob patterns are not supported: give the directory and filter in the query, or repeat --input for each file. "
+                  + ParquetFooter.SUPPORTED_INPUTS
+              : "");
+    }
+    return files;
+  }
+
+  /** Transfer programs and editors append a suffix to the name of the file that they copy. */
+  private static void checkNotCopy(
+      String name, ObjectInfo object, String path, Map<String, ObjectInfo> objectsByPath) {
+    for (String extension : EXTENSIONS) {
+      int start = path.lastIndexOf(extension);
+      int end = start + extension.length();
+      ObjectInfo original =
+          start > path.lastIndexOf('/') && end < path.length()
+              ? objectsByPath.get(path.substring(0, end))
+              : null;
+      if (original != null && object.sizeBytes() > 0) {
+        throw StagewriteException.ofInvalidInput(
+            "Input '%s' has %s beside %s, of which it may be a temporary or backup copy. Delete or rename it, or name the files to read",
+            name, object.location(), original.location().getName());
+      }
+    }
+  }
+
+  /** A listing omits a link to a missing target, such as a volume that is not mounted. */
+  private static void checkLinks(String name, Path root) {
+    try {
+      Files.walkFileTree(
+          root,
+          Set.of(FileVisitOption.FOLLOW_LINKS),
+          Integer.MAX_VALUE,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+                throws IOException {
+              if (attributes.isSymbolicLink()
+                  && !HIDDEN_PATTERN.matcher(root.relativize(path) + "/").find()) {
+                throw StagewriteException.ofInvalidInput(
+                    "Input '%s' has the symbolic link %s, whose target %s does not exist. Restore the target, or delete the link",
+                    name, path, Files.readSymbolicLink(path));
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException failure)
+                throws IOException {
+              return failure instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(path, failure);
+            }
+          });
+    } catch (FileSystemLoopException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has the symbolic link %s to a directory that contains it", name, e.getFile());
+    } catch (IOException e) {
+      throw new StagewriteException(ErrorCode.FAILURE, "Cannot list " + root + ": " + e, e);
+    }
+  }
+
+  /** Refuses a file that is named twice, directly or through a symbolic link. */
+  public static void checkDistinct(String name, List<ObjectInfo> files) {
+    Map<Location, Location> locationsByTarget = new HashMap<>();
+    for (ObjectInfo file : files) {
+      Location location = file.location();
+      Location previous = locationsByTarget.put(resolveLinks(location), location);
+      if (previous != null) {
+        throw StagewriteException.ofInvalidInput(
+            "Input '%s' includes %s twice%s, which would double its rows",
+            name,
+            previous,
+            previous.equals(location) ? "" : " (through a symbolic link, as " + location + ")");
+      }
+    }
+  }
+
+  static Location resolveLinks(Location location) {
+    try {
+      return location.isLocal() ? Location.of(location.toPath().toRealPath()) : location;
+    } catch (NoSuchFileException e) {
+      return location;
+    } catch (IOException e) {
+      throw new StagewriteException(ErrorCode.FAILURE, "Cannot read " + location + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.stagewrite.query.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableLayout;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the locations of an input are: one Iceberg table, or files. Thread-safe. */
+final class InputLocator {
+  private static final Pattern METADATA_PATTERN =
+      Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
+
+  private final Environment environment;
+  private final long startNanos = System.nanoTime();
+
+  /** The metadata of an Iceberg table, or else at least one file that is not empty. */
+  record Content(@Nullable TableMetadata metadata, List<ObjectInfo> files) {
+    InputInventory.Entry toInventoryEntry() {
+      Snapshot snapshot = metadata == null ? null : metadata.currentSnapshot();
+      return new InputInventory.Entry(files, snapshot == null ? null : snapshot.snapshotId(), null);
+    }
+  }
+
+  /** What one location is: a table, else a file, else a prefix. */
+  private record Probe(
+      Optional<ObjectInfo> file, Optional<TableMetadata> metadata, Supplier<Duration> staleness) {}
+
+  /** The staleness bound of listings counts from this call. */
+  InputLocator(Environment environment) {
+    this.environment = environment;
+  }
+
+  Content locateInput(String name, List<Location> givenLocations) {
+    List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
+    List<Probe> probes =
+        environment.parallelism().map(givenLocations, given -> probeLocation(name, given));
+    List<ObjectInfo> files = new ArrayList<>();
+    for (int index = 0; index < locations.size(); index++) {
+      Location location = locations.get(index);
+      Probe probe = probes.get(index);
+      Optional<TableMetadata> metadata = probe.metadata();
+      if (metadata.isPresent()) {
+        if (locations.size() > 1) {
+          throw StagewriteException.ofInvalidInput(
+              "Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own",
+              name, location);
+        }
+        return new Content(metadata.get(), List.of());
+      }
+      files.addAll(
+          probe.file().map(List::of).orElseGet(() -> listFiles(name, location, probe.staleness())));
+    }
+    InputListing.checkDistinct(name, files);
+    files.forEach(file -> refuseTruncatedFile(name, file));
+    files.removeIf(file -> file.sizeBytes() == 0);
+    if (files.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has no columns: all files at %s are empty", name, locations);
+    }
+    return new Content(null, List.copyOf(files));
+  }
+
+  private Probe probeLocation(String name, Location given) {
+    Location location = given.removeTrailingSlash();
+    ObjectStore store = environment.store();
+    if (location.isCatalogTable()) {
+      LoadTableResponse response =
+          environment
+              .catalogs()
+              .getClient(location)
+              .findTable(location)
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "Input '%s' is the table %s, which its catalog does not have",
+                          name, location));
+      return new Probe(
+          Optional.empty(), Optional.of(response.tableMetadata()), () -> Duration.ZERO);
+    }
+    boolean isProbablyPrefix = !location.isLocal() && !location.getName().contains(".");
+    Supplier<Optional<TableMetadata>> table =
+        startRequest(isProbablyPrefix, () -> findMetadata(location));
+    Supplier<Duration> staleness =
+        startRequest(isProbablyPrefix, () -> store.getListingStaleness(location));
+    Optional<ObjectInfo> file =
+        given.equals(location)
+            ? store
+                .headObject(location)
+                .filter(object -> object.sizeBytes() > 0 || !isDirectoryMarker(location, staleness))
+            : Optional.empty();
+    return new Probe(
+        file,
+        file.isEmpty()
+            ? table.get()
+            : Optional.of(location).filter(InputLocator::isMetadata).map(this::readMetadata),
+        staleness);
+  }
+
+  /** Returns the result of {@code request}, which starts at once if {@code isEager}. */
+  private <T> Supplier<T> startRequest(boolean isEager, Supplier<T> request) {
+    return isEager ? environment.parallelism().startTask(request) : request;
+  }
+
+  /** Some tools mark a prefix with an empty object of its name. */
+  private boolean isDirectoryMarker(Location location, Supplier<Duration> staleness) {
+    waitForListing(staleness.get());
+    return TableDirectories.findObject(environment.store(), location, path -> true).isPresent();
+  }
+
+  /** A listing before the staleness bound has passed could silently omit input. */
+  private void waitForListing(Duration staleness) {
+    environment.sleeper().sleep(staleness.minusNanos(System.nanoTime() - startNanos));
+  }
+
+  private static boolean isMetadata(Location location) {
+    return METADATA_PATTERN.matcher(location.uri()).matches();
+  }
+
+  private Optional<TableMetadata> findMetadata(Location location) {
+    Table table = Table.at(environment, location);
+    return environment
+        .store()
+        .getObject(table.getLayout().getPointer())
+        .map(
+            pointer -> {
+              String hint = new String(pointer.content(), UTF_8);
+              return TableHead.parseNumber(hint).isPresent()
+                  ? table.loadHead().metadata()
+                  : readMetadata(resolveHint(table.getLayout(), hint.strip()));
+            });
+  }
+
+  /** Finds the metadata file of another writer's version hint. */
+  private Location resolveHint(TableLayout layout, String hint) {
+    if (!hint.matches("[0-9]{1,9}")) {
+      return hint.endsWith(".metadata.json")
+          ? layout.getMetadataPrefix().resolve(hint)
+          : layout.getMetadataFile(hint);
+    }
+    // A Hadoop table commits by creating the next metadata file, and updates its hint afterwards.
+    Location newest = layout.getMetadataFile("v" + hint);
+    for (int number = Integer.parseInt(hint); ; number++) {
+      Optional<Location> file =
+          Stream.of("v" + number, "v" + number + ".gz")
+              .map(layout::getMetadataFile)
+              .filter(candidate -> environment.store().headObject(candidate).isPresent())
+              .findFirst();
+      if (file.isEmpty()) {
+        return newest;
+      }
+      newest = file.get();
+    }
+  }
+
+  /** Directory markers and Hive's empty buckets also have no bytes, but not these extensions. */
+  private static void refuseTruncatedFile(String name, ObjectInfo file) {
+    if (file.sizeBytes() == 0
+        && (file.location().getName().endsWith(".parquet") || CsvSource.isCsv(file.location()))) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows",
+          name, file.location());
+    }
+  }
+
+  private TableMetadata readMetadata(Location location) {
+    byte[] content = environment.store().readObject(location);
+    if (TableMetadataParser.Codec.fromFileName(location.getName())
+        == TableMetadataParser.Codec.GZIP) {
+      try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+        content = input.readAllBytes();
+      } catch (IOException e) {
+        throw StagewriteException.ofInvalidInput(
+            "Metadata file %s is corrupt: %s", location, e.getMessage());
+      }
+    }
+    return Table.parseMetadata(location, content);
+  }
+
+  private List<ObjectInfo> listFiles(String name, Location prefix, Supplier<Duration> staleness) {
+    waitForListing(staleness.get());
+    return InputListing.listFiles(environment, name, prefix);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.stagewrite.query.source;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.predicate.ValueRange;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** An input whose snapshot or file list is fixed and whose schema is known, before pruning. */
+public interface InputSource {
+  /** Returns the columns that the SQL sees. */
+  List<Column> getColumns();
+
+  /** Returns the size of all files. */
+  long sumSizeBytes();
+
+  /**
+   * Returns the columns that have one value in each file, which {@link InputFile#partitionValues}
+   * holds.
+   */
+  List<String> getPartitionColumns();
+
+  /**
+   * Returns whether this input is a version of the table at {@code table}, or some of its files.
+   */
+  boolean isTable(Location table);
+
+  /**
+   * Refuses any of {@code columnNames} that cannot be read, and returns those of them, and their
+   * struct fields, that some files lack. A column that no query reads may have any type.
+   */
+  default List<PartialColumn> checkColumns(Set<String> columnNames) {
+    return List.of();
+  }
+
+  /** Returns the input without the files in which no row can satisfy all of {@code filters}. */
+  PinnedInput pinInput(List<InputFilter> filters);
+
+  /** Returns the hash bucket of {@code column} in a file that {@link #pinInput} returned. */
+  default Optional<FileBucket> findBucket(InputFile file, String column) {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the range of an integer column in each file, as far as it is known without reading a
+   * further footer.
+   */
+  default Function<Location, ValueRange> readIntegerRanges(String columnName) {
+    return file -> ValueRange.UNKNOWN;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.stagewrite.query.source;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.parquet.FieldNode;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The one schema under which all Parquet files of an input are read. */
+final class MergedSchema {
+  private final Map<String, Column> columns = new LinkedHashMap<>();
+
+  /** Why a column cannot be read, by its name. It matters only to a query that reads the column. */
+  private final Map<String, String> problems = new HashMap<>();
+
+  private final String inputName;
+
+  /** A column as one or more files store it, and the first of those files. */
+  record StoredColumn(FieldNode node, Location file) {}
+
+  /**
+   * Merges the columns of equal names, ignoring case. Nanoseconds are kept only if {@code
+   * keepsNanoseconds} and no file has a coarser unit, whose dates may exceed their range.
+   */
+  MergedSchema(String inputName, List<StoredColumn> storedColumns, boolean keepsNanoseconds) {
+    this.inputName = inputName;
+    Map<String, List<StoredColumn>> groups =
+        storedColumns.stream()
+            .collect(
+                Collectors.groupingBy(
+                    stored -> SqlTypes.foldName(stored.node().name()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    groups.forEach(
+        (key, group) ->
+            columns.put(
+                key, new Column(group.get(0).node().name(), mergeColumn(group, keepsNanoseconds))));
+  }
+
+  private SqlType mergeColumn(List<StoredColumn> group, boolean keepsNanoseconds) {
+    String name = group.get(0).node().name();
+    for (StoredColumn stored : group) {
+      Optional<String> problem = stored.node().findProblem();
+      if (problem.isPresent()) {
+        problems.put(name, "in " + stored.file() + " " + problem.get());
+        return SqlType.NULL;
+      }
+    }
+    // A timestamp without a stated kind is an instant if the other files have instants.
+    for (SqlType timestamp : List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)) {
+      for (boolean hasNanoseconds : keepsNanoseconds ? List.of(true, false) : List.of(false)) {
+        Optional<SqlType> type =
+            mergeTypes(
+                name,
+                group,
+                node ->
+                    hasNanoseconds
+                        ? node.getType(timestamp)
+                        : SqlTypes.removeNanoseconds(node.getType(timestamp)));
+        if (type.isPresent()) {
+          problems.remove(name);
+          return type.get();
+        }
+      }
+    }
+    return group.get(0).node().getType(SqlType.TIMESTAMP);
+  }
+
+  /** Returns the common type, or records the first conflict in {@link #problems}. */
+  private Optional<SqlType> mergeTypes(
+      String name, List<StoredColumn> group, Function<FieldNode, SqlType> getType) {
+    SqlType type = SqlType.NULL;
+    Location origin = group.get(0).file();
+    for (StoredColumn stored : group) {
+      SqlType storedType = getType.apply(stored.node());
+      Optional<SqlType> merged = SqlTypes.mergeTypes(type, storedType);
+      if (merged.isEmpty()) {
+        problems.putIfAbsent(
+            name,
+            "has type %s in %s and type %s in %s, and no type holds both without loss"
+                .formatted(type, origin, storedType, stored.file()));
+        return merged;
+      }
+      origin = merged.get().equals(type) ? origin : stored.file();
+      type = merged.get();
+    }
+    return Optional.of(type);
+  }
+
+  /** Adds {@code column} unless one has its name, and returns the column that has the name. */
+  Column addColumn(Column column) {
+    return columns.computeIfAbsent(SqlTypes.foldName(column.name()), unused -> column);
+  }
+
+  List<Column> getColumns() {
+    return List.copyOf(columns.values());
+  }
+
+  /** Refuses a column whose type is unsupported, or differs between files beyond merging. */
+  void checkReadable(String columnName) {
+    String problem = problems.get(columnName);
+    if (problem != null) {
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' of input '%s' %s", columnName, inputName, problem);
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package dev.stagewrite.query.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.parquet.FieldNode;
+import dev.stagewrite.query.parquet.FooterCache;
+import dev.stagewrite.query.parquet.ParquetFooter;
+import dev.stagewrite.query.parquet.WriterMetadata;
+import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.predicate.RowPredicate;
+import dev.stagewrite.query.predicate.ValueRange;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.parquet.format.FileMetaData;
+import org.jspecify.annotations.Nullable;
+
+/** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
+public final class ParquetSource implements InputSource {
+  /** Footer reads are small and wait for the store, so more of them run at once. */
+  private static final int CONCURRENCY_FACTOR = 16;
+
+  /** Each read beyond the usual concurrency needs a new thread and connection. */
+  private static final int FILES_PER_EXTRA_READ = 32;
+
+  private static final int FIRST_TAIL_BYTES = 64 << 10;
+
+  /** The bytes that a footer read requests: somewhat more than the recent footers had. */
+  private final AtomicInteger tailBytes = new AtomicInteger(FIRST_TAIL_BYTES);
+
+  private final String name;
+  private final List<DescribedFile> files;
+  private final MergedSchema schema;
+  private final List<Location> locations;
+
+  /** The columns that only directory names supply. */
+  private final List<String> directoryNames = new ArrayList<>();
+
+  /**
+   * One distinct schema.
+   *
+   * @param fields the stored columns, followed by a pandas range index
+   * @param fieldIndexes the index in {@code fields} by folded name
+   */
+  private record FileSchema(List<FieldNode> fields, Map<String, Integer> fieldIndexes) {}
+
+  private record DescribedFile(
+      InputFile file, FileSchema schema, FileBounds bounds, long rowCount) {}
+
+  /** Reads the footers of {@code objects}, which are the files at {@code locations}. */
+  public ParquetSource(
+      Environment environment,
+      String name,
+      List<Location> locations,
+      List<ObjectInfo> objects,
+      ReadOptions options) {
+    this.name = name;
+    this.locations = locations;
+    ConcurrentMap<List<FieldNode>, FileSchema> schemas = new ConcurrentHashMap<>();
+    int usualLimit = environment.parallelism().limit();
+    files =
+        environment
+            .parallelism()
+            .withLimit(
+                Math.min(
+                    CONCURRENCY_FACTOR * usualLimit,
+                    usualLimit + objects.size() / FILES_PER_EXTRA_READ))
+            .map(objects, file -> describeFile(environment.store(), file, schemas));
+    Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<MergedSchema.StoredColumn> storedColumns = new ArrayList<>();
+    for (DescribedFile file : files) {
+      if (mergedSchemas.add(file.schema())) {
+        file.schema()
+            .fields()
+            .forEach(
+                field ->
+                    storedColumns.add(
+                        new MergedSchema.StoredColumn(field, file.file().location())));
+      }
+    }
+    schema = new MergedSchema(name, storedColumns, options.keepsNanoseconds());
+    addDirectoryColumns(options);
+  }
+
+  private DescribedFile describeFile(
+      ObjectStore store, ObjectInfo file, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
+    try (FooterBudget.Reservation reservation = FooterBudget.SHARED.createReservation()) {
+      ParquetFooter footer =
+          FooterCache.getFooter(
+              store,
+              file.location(),
+              file.etag(),
+              file.sizeBytes(),
+              () ->
+                  ParquetFooter.read(
+                      store,
+                      file.location(),
+                      file.etag(),
+                      file.sizeBytes(),
+                      tailBytes.get(),
+                      reservation::reserveBytes));
+      tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
+      return summarizeFooter(file, footer, schemas);
+    }
+  }
+
+  private static DescribedFile summarizeFooter(
+      ObjectInfo file, ParquetFooter footer, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
+    FileMetaData metadata = footer.getMetadata();
+    List<FieldNode> fields = new ArrayList<>();
+    footer.getFields().forEach(field -> fields.add(field.node()));
+    footer
+        .getWriterMetadata()
+        .findRangeIndex()
+        .filter(
+            index ->
+                !index.name().equals(WriterMetadata.UNNAMED_INDEX_NAME)
+                    && fields.stream()
+                        .noneMatch(field -> field.name().equalsIgnoreCase(index.name())))
+        .ifPresent(index -> fields.add(index.toNode()));
+    FileSchema schema = schemas.computeIfAbsent(fields, unused -> indexFields(file, fields));
+    List<Long> offsets =
+        metadata.getRow_groups().stream()
+            .filter(rowGroup -> rowGroup.getNum_rows() > 0)
+            .map(ParquetFooter::getOffset)
+            .toList();
+    return new DescribedFile(
+        new InputFile(
+            file.location(), file.sizeBytes(), file.etag(), Map.of(), null, null, offsets, null),
+        schema,
+        new FileBounds(footer),
+        metadata.getNum_rows());
+  }
+
+  private static FileSchema indexFields(ObjectInfo file, List<FieldNode> fields) {
+    Map<String, Integer> indexes = new HashMap<>();
+    for (FieldNode field : fields) {
+      if (indexes.put(SqlTypes.foldName(field.name()), indexes.size()) != null) {
+        throw StagewriteException.ofInvalidInput(
+            "%s has two columns named '%s', ignoring case", file.location(), field.name());
+      }
+    }
+    return new FileSchema(fields, indexes);
+  }
+
+  /** A column that any file stores keeps its type, to which the directory's text is cast. */
+  private void addDirectoryColumns(ReadOptions options) {
+    Set<String> storedNames =
+        getColumns().stream()
+            .map(column -> SqlTypes.foldName(column.name()))
+            .collect(Collectors.toSet());
+    Predicate<String> isStored = column -> storedNames.contains(SqlTypes.foldName(column));
+    DirectoryColumns directories =
+        new DirectoryColumns(
+            files.stream().map(file -> file.file().location()).toList(),
+            isStored.or(options.isTextDirectory()));
+    Map<String, String> inputNames = new HashMap<>();
+    for (Column column : directories.getColumns()) {
+      inputNames.put(column.name(), schema.addColumn(column).name());
+      if (!isStored.test(column.name())) {
+        directoryNames.add(column.name());
+      }
+    }
+    files.replaceAll(
+        file -> {
+          Map<String, @Nullable String> values = new TreeMap<>();
+          directories
+              .getValues(file.file().location())
+              .forEach(
+                  (column, value) -> {
+                    if (!file.schema().fieldIndexes().containsKey(SqlTypes.foldName(column))) {
+                      values.put(requireNonNull(inputNames.get(column)), value);
+                    }
+                  });
+          return values.isEmpty()
+              ? file
+              : new DescribedFile(
+                  file.file().withPartitionValues(values),
+                  file.schema(),
+                  file.bounds(),
+                  file.rowCount());
+        });
+  }
+
+  @Override
+  public List<Column> getColumns() {
+    return schema.getColumns();
+  }
+
+  @Override
+  public List<PartialColumn> checkColumns(Set<String> columnNames) {
+    IdentityHashMap<FileSchema, Integer> countsBySchema = new IdentityHashMap<>();
+    Map<String, Integer> countsByPath = new HashMap<>();
+    for (DescribedFile file : files) {
+      if (file.rowCount() > 0) {
+        countsBySchema.merge(file.schema(), 1, Integer::sum);
+        file.file()
+            .partitionValues()
+            .keySet()
+            .forEach(column -> countsByPath.merge(SqlTypes.foldName(column), 1, Integer::sum));
+      }
+    }
+    Set<String> foldedNames =
+        columnNames.stream().map(SqlTypes::foldName).collect(Collectors.toSet());
+    countsBySchema.forEach(
+        (fileSchema, count) ->
+            fileSchema
+                .fieldIndexes()
+                .forEach(
+                    (column, index) -> {
+                      if (foldedNames.contains(column)) {
+                        countPaths(
+                            column,
+                            fileSchema.fields().get(index).getType(SqlType.TIMESTAMP),
+                            count,
+                            countsByPath);
+                      }
+                    }));
+    int totalCount = countsBySchema.values().stream().mapToInt(count -> count).sum();
+    List<PartialColumn> partialColumns = new ArrayList<>();
+    for (Column column : getColumns()) {
+      if (columnNames.contains(column.name())) {
+        schema.checkReadable(column.name());
+        findPartialPaths(column.name(), column.type(), totalCount, countsByPath)
+            .forEach(
+                (path, count) ->
+                    partialColumns.add(new PartialColumn(name, path, count, totalCount)));
+      }
+    }
+    return partialColumns;
+  }
+
+  private static void countPaths(
+      String path, SqlType type, int count, Map<String, Integer> countsByPath) {
+    countsByPath.merge(SqlTypes.foldName(path), count, Integer::sum);
+    type.getChildren()
+        .forEach(child -> countPaths(path + "." + child.name(), child.type(), count, countsByPath));
+  }
+
+  /** Returns the file count of each field that fewer files have than its parent. */
+  private static Map<String, Integer> findPartialPaths(
+      String path, SqlType type, int parentCount, Map<String, Integer> countsByPath) {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    int count = countsByPath.getOrDefault(SqlTypes.foldName(path), 0);
+    if (count < parentCount) {
+      counts.put(path, count);
+    }
+    type.getChildren()
+        .forEach(
+            child ->
+                counts.putAll(
+                    findPartialPaths(
+                        path + "." + child.name(), child.type(), count, countsByPath)));
+    return counts;
+  }
+
+  @Override
+  public long sumSizeBytes() {
+    return files.stream().mapToLong(file -> file.file().sizeBytes()).sum();
+  }
+
+  @Override
+  public List<String> getPartitionColumns() {
+    return directoryNames.stream()
+        .filter(
+            column ->
+                files.stream().allMatch(file -> file.file().partitionValues().containsKey(column)))
+        .toList();
+  }
+
+  @Override
+  public boolean isTable(Location table) {
+    return locations.stream().anyMatch(location -> table.relativize(location).isPresent());
+  }
+
+  @Override
+  public PinnedInput pinInput(List<InputFilter> filters) {
+    RowPredicate predicate = RowPredicate.parseFilters(filters, getColumns());
+    return new PinnedInput(
+        name,
+        getColumns(),
+        files.stream()
+            .filter(
+                file -> file.rowCount() > 0 && predicate.mayMatch(column -> getRange(file, column)))
+            .map(DescribedFile::file)
+            .toList(),
+        filters,
+        null);
+  }
+
+  @Override
+  public Function<Location, ValueRange> readIntegerRanges(String columnName) {
+    Map<Location, ValueRange> ranges = new HashMap<>();
+    for (DescribedFile file : files) {
+      Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(columnName));
+      if (index != null) {
+        ranges.put(file.file().location(), file.bounds().getRange(index));
+      }
+    }
+    return file -> ranges.getOrDefault(file, ValueRange.UNKNOWN);
+  }
+
+  private ValueRange getRange(DescribedFile file, Column column) {
+    Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column.name()));
+    if (index != null) {
+      return file.bounds().getRange(index);
+    }
+    String text = file.file().partitionValues().get(column.name());
+    // A cast to the type that other files store may round the value.
+    return text == null || directoryNames.contains(column.name())
+        ? ValueRange.ofConstant(column.type(), text)
+        : ValueRange.UNKNOWN;
+  }
+}

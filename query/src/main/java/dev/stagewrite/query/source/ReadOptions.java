@@ -1,0 +1,13 @@
+package dev.stagewrite.query.source;
+
+import java.util.function.Predicate;
+
+/**
+ * How the types of Parquet files become those of an input.
+ *
+ * @param keepsNanoseconds whether the output can store nanoseconds, which are otherwise truncated
+ * @param isTextDirectory selects, by name, the directory columns for which no type is inferred
+ */
+public record ReadOptions(boolean keepsNanoseconds, Predicate<String> isTextDirectory) {
+  public static final ReadOptions DEFAULT = new ReadOptions(false, name -> false);
+}

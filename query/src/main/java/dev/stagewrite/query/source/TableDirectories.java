@@ -1,0 +1,155 @@
+package dev.stagewrite.query.source;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ListPage;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses a prefix that contains a table or lies inside one. A table's directory also holds
+ * uncommitted and deleted files, which only its metadata tells apart.
+ */
+final class TableDirectories {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableDirectories.class);
+
+  private static final Pattern MARKER_PATTERN =
+      Pattern.compile(
+          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+
+  /** The paths below its root at which a table may have data files. */
+  private static final Pattern ICEBERG_DATA_PATTERN =
+      Pattern.compile("(?s)(data|_exchange|[^/]+=[^/]*)(/.*)?");
+
+  private static final Pattern DELTA_DATA_PATTERN =
+      Pattern.compile("(?s)(_change_data|[A-Za-z0-9]{2}|[^/]+=[^/]*)(/.*)?");
+  private static final Pattern PARTITION_PATTERN = Pattern.compile("(?s)[^/]+=.*");
+
+  private final ObjectStore store;
+  private final String name;
+  private final Location prefix;
+
+  private TableDirectories(ObjectStore store, String name, Location prefix) {
+    this.store = store;
+    this.name = name;
+    this.prefix = prefix;
+  }
+
+  /** Checks the {@code path} of an object below {@code prefix}. */
+  static void checkDescendant(String name, Location prefix, String path) {
+    if (MARKER_PATTERN.matcher(path).find()) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' at %s holds a table (%s), whose directory may include uncommitted or deleted files. For an Iceberg table, give its location or its current metadata file; it must have a committed version. For another table, name its current data files, or export it",
+          name, prefix, path);
+    }
+  }
+
+  /**
+   * Looks for a table's metadata, and for an unfinished write, in the directories above {@code
+   * prefix}.
+   */
+  static void checkAncestors(Environment environment, String name, Location prefix) {
+    TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
+    String uri = InputListing.resolveLinks(prefix).uri();
+    List<Runnable> probes = new ArrayList<>();
+    int rootEnd = uri.indexOf("//") + 2;
+    for (int end = uri.lastIndexOf('/'); end > rootEnd; end = uri.lastIndexOf('/', end - 1)) {
+      checker.addProbes(new Location(uri.substring(0, end)), uri.substring(end + 1), probes);
+    }
+    environment.parallelism().forEach(probes, TableDirectories::runProbe);
+  }
+
+  private static void runProbe(Runnable probe) {
+    try {
+      probe.run();
+    } catch (StagewriteException e) {
+      // The credentials may cover only the input. An outage has another code.
+      if (e.getCode() != ErrorCode.FAILURE) {
+        throw e;
+      }
+      LOGGER.debug("Cannot look for a table above an input", e);
+    }
+  }
+
+  private void addProbes(Location root, String path, List<Runnable> probes) {
+    probes.add(
+        () ->
+            checkOtherTable(
+                root,
+                "Hudi",
+                store.headObject(root.resolve(".hoodie/hoodie.properties")).isPresent()));
+    if (ICEBERG_DATA_PATTERN.matcher(path).matches()) {
+      probes.add(() -> checkIcebergTable(root));
+    }
+    if (DELTA_DATA_PATTERN.matcher(path).matches()) {
+      probes.add(() -> checkOtherTable(root, "Delta", hasObjects(root.resolve("_delta_log"))));
+    }
+    if (PARTITION_PATTERN.matcher(path).matches()) {
+      probes.add(() -> checkOtherTable(root, "Hudi", hasObjects(root.resolve(".hoodie"))));
+      probes.add(
+          () ->
+              checkOtherTable(
+                  root, "Spark streaming", hasObjects(root.resolve("_spark_metadata"))));
+      probes.add(() -> checkUnfinishedWrite(root, path));
+    }
+  }
+
+  private void checkIcebergTable(Location root) {
+    if (store.headObject(root.resolve("metadata/version-hint.text")).isPresent()
+        || findObject(store, root.resolve("metadata"), path -> path.contains(".metadata.json"))
+            .isPresent()
+        || findObject(store, root.resolve("_jobs"), path -> path.contains("/plans/")).isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' at %s lies inside the Iceberg table %s, and may include uncommitted or deleted files. Give the table's location or its current metadata file, and filter in the query",
+          name, prefix, root);
+    }
+  }
+
+  private void checkOtherTable(Location root, String format, boolean isTable) {
+    if (isTable) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' at %s lies inside the %s table %s, and may include uncommitted or deleted files. Name the table's current data files, or export it as Parquet or Iceberg",
+          name, prefix, format, root);
+    }
+  }
+
+  private void checkUnfinishedWrite(Location root, String partitionPath) {
+    Optional<Location> stagedFile =
+        findObject(
+            store,
+            root.resolve("_temporary"),
+            path -> path.contains("/task_") && path.contains("/" + partitionPath + "/"));
+    if (stagedFile.isPresent()) {
+      throw UncommittedWrites.createUnfinishedException(name, stagedFile.get());
+    }
+  }
+
+  private boolean hasObjects(Location directory) {
+    return findObject(store, directory, path -> true).isPresent();
+  }
+
+  /** Returns the first object whose path below {@code directory} satisfies {@code condition}. */
+  static Optional<Location> findObject(
+      ObjectStore store, Location directory, Predicate<String> condition) {
+    String token = null;
+    do {
+      ListPage page = store.listPage(directory, ObjectStore.Depth.DESCENDANTS, token);
+      for (ObjectInfo object : page.objects()) {
+        if (directory.relativize(object.location()).filter(condition).isPresent()) {
+          return Optional.of(object.location());
+        }
+      }
+      token = page.nextToken();
+    } while (token != null);
+    return Optional.empty();
+  }
+}

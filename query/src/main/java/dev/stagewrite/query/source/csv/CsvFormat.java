@@ -1,0 +1,115 @@
+package dev.stagewrite.query.source.csv;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.Month;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A way of writing values. The cells of one column of one file share a format. */
+enum CsvFormat {
+  BOOLEAN("true|false"),
+  POINT(formatNumberPattern("\\.", ",")),
+  COMMA(formatNumberPattern(",", ".")),
+  YMD(formatDatePattern("(?<year>\\d{4})", "(?<day>\\d\\d?)")),
+  DMY(formatDatePattern("(?<day>\\d\\d?)", "(?<year>\\d{4}|(?<=/|[a-z].)\\d\\d)")),
+  MDY(
+      "(?<month>\\d\\d?|[a-z]{3,9})[-/. ](?<day>\\d\\d?),?[-/. ](?<year>\\d{4}|(?<=/)\\d\\d)"
+          + formatTimeSuffix()),
+  TIME(formatTimePattern());
+
+  private static final Pattern UNUSED_NUMBER_CHARACTER = Pattern.compile("[^-+0-9eE.]");
+  private static final int LAST_TWO_DIGIT_YEAR = 68;
+
+  private final Pattern pattern;
+
+  /** A value as {@code text} that DuckDB casts to {@code type}. */
+  record Value(String type, String text) {}
+
+  CsvFormat(String regex) {
+    pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
+  }
+
+  /** Without a fraction, a plus sign or spaces mark a telephone number. */
+  private static String formatNumberPattern(String decimalSeparator, String groupSeparator) {
+    return "([-−]|\\+(?=.*%1$s))?(0|[1-9]\\d*|[1-9]\\d{0,2}([%2$s'’\\u00a0\\u202f]\\d{3}| \\d{3}(?=.*%1$s)){1,12}|(?=%1$s))(%1$s\\d+)?(?<exponent>e[-+]?0?\\d\\d?)?"
+        .formatted(decimalSeparator, groupSeparator);
+  }
+
+  private static String formatDatePattern(String firstField, String lastField) {
+    return firstField
+        + "[-/. ](?<month>(?<! )\\d\\d?|[a-z]{3,9})[-/. ]"
+        + lastField
+        + formatTimeSuffix();
+  }
+
+  private static String formatTimeSuffix() {
+    return "(,?[ T]" + formatTimePattern() + " ?(?<zone>Z|UTC|[-+]\\d\\d(:?\\d\\d)?)?)?";
+  }
+
+  private static String formatTimePattern() {
+    return "(?<hour>\\d\\d?):(?<minute>\\d\\d)(?<seconds>:[0-5]\\d(\\.\\d{1,9})?)?(\\h?(?<half>[AP])M)?";
+  }
+
+  /** Returns null if {@code text} is not in this format. */
+  @Nullable Value parseValue(String text) {
+    Matcher match = pattern.matcher(text);
+    if (!match.matches()) {
+      return null;
+    }
+    try {
+      return switch (this) {
+        case BOOLEAN -> new Value("BOOLEAN", text);
+        case POINT -> parseNumber(text, match);
+        case COMMA -> parseNumber(text.replace(".", "").replace(',', '.'), match);
+        case YMD, DMY, MDY -> parseDate(match);
+        case TIME -> new Value("TIME", parseTime(match));
+      };
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
+  private static Value parseNumber(String text, Matcher match) {
+    return new Value(
+        match.group("exponent") == null ? "DECIMAL" : "DOUBLE",
+        UNUSED_NUMBER_CHARACTER.matcher(text.replace('−', '-')).replaceAll(""));
+  }
+
+  private static Value parseDate(Matcher match) {
+    int year = Integer.parseInt(match.group("year"));
+    if (match.group("year").length() == 2) {
+      year += year <= LAST_TWO_DIGIT_YEAR ? 2000 : 1900;
+    }
+    LocalDate date =
+        LocalDate.of(year, parseMonth(match.group("month")), Integer.parseInt(match.group("day")));
+    if (match.group("hour") == null) {
+      return new Value("DATE", date.toString());
+    }
+    String zone = Objects.toString(match.group("zone"), "").replaceAll("(?i)Z|UTC", "+00");
+    return new Value(
+        zone.isEmpty() ? "TIMESTAMP" : "TIMESTAMPTZ", date + " " + parseTime(match) + zone);
+  }
+
+  private static int parseMonth(String text) {
+    for (Month month : Month.values()) {
+      if (month.name().startsWith(text.toUpperCase(Locale.ROOT))) {
+        return month.getValue();
+      }
+    }
+    return text.length() <= 2 ? Integer.parseInt(text) : 0;
+  }
+
+  private static String parseTime(Matcher match) {
+    int hour = Integer.parseInt(match.group("hour"));
+    if (match.group("half") != null) {
+      hour = hour % 12 + (match.group("half").equalsIgnoreCase("P") ? 12 : 0);
+    }
+    return LocalTime.of(hour, Integer.parseInt(match.group("minute")))
+        + Objects.toString(match.group("seconds"), ":00");
+  }
+}

@@ -1,0 +1,103 @@
+package dev.stagewrite.query.source.csv;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the format of one column of one file, or the reason why it is ambiguous. */
+final class CsvFormatDetector {
+  /** The usual placeholders for a missing value, spreadsheet errors, and bare punctuation. */
+  static final Pattern PLACEHOLDER_PATTERN =
+      Pattern.compile(
+          "(?i)[(<\\[]?(n[/.]?a\\.?|na[nt]|nil|none|null|unknown|missing|blank|tb[acd]|[-+]?inf(inity)?)[)>\\]]?|\\\\N|#[A-Z/0]+[!?A]|[^\\p{L}\\d]*");
+
+  /** Numbers, dates and times in any format, but no code with a leading zero or a plus sign. */
+  private static final Pattern VALUE_PATTERN =
+      Pattern.compile(
+          "[-−(\\p{Sc}\\h]*(?!0\\d+$)(\\d*|\\d{1,3}([.,]\\d{2,3}){0,12}[.,]\\d{3})([.,]\\d+)?[-)%\\p{Sc}\\h]*"
+              + "|(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|[0-3]\\d\\.[01]\\d\\.\\d\\d)([ T]\\d.*)?");
+
+  private final CsvOptions options;
+  private final Set<CsvFormat> formats = EnumSet.allOf(CsvFormat.class);
+  private @Nullable String ambiguousValue;
+  private @Nullable String unsupportedValue;
+  private boolean hasCell;
+  private boolean hasText;
+
+  CsvFormatDetector(CsvOptions options) {
+    this.options = options;
+    applyOption("decimal", CsvFormat.POINT, CsvFormat.COMMA);
+    applyOption("date-order", CsvFormat.DMY, CsvFormat.MDY);
+  }
+
+  private void applyOption(String key, CsvFormat... alternatives) {
+    options
+        .findValue(key)
+        .ifPresent(
+            value -> {
+              List.of(alternatives).forEach(formats::remove);
+              formats.add(CsvFormat.valueOf(value.toUpperCase(Locale.ROOT)));
+            });
+  }
+
+  void addCell(String text, char delimiter) {
+    hasCell = true;
+    if (hasText || PLACEHOLDER_PATTERN.matcher(text).matches()) {
+      return;
+    }
+    Set<CsvFormat.Value> values = new HashSet<>();
+    for (CsvFormat format : List.copyOf(formats)) {
+      CsvFormat.Value value = format.parseValue(text);
+      if (value == null) {
+        formats.remove(format);
+      } else {
+        values.add(value);
+      }
+    }
+    // A program that writes decimal commas does not use the comma as its delimiter.
+    if (values.size() > 1 && !(delimiter == ',' && text.matches("[-+−]?\\d+\\.\\d+([eE].*)?"))) {
+      ambiguousValue = text;
+    } else if (values.isEmpty()) {
+      unsupportedValue = unsupportedValue == null ? text : unsupportedValue;
+      hasText = !isValue(text);
+    }
+  }
+
+  static boolean isValue(String text) {
+    return VALUE_PATTERN.matcher(text).matches()
+        || Stream.of(CsvFormat.values()).anyMatch(format -> format.parseValue(text) != null);
+  }
+
+  boolean hasCell() {
+    return hasCell;
+  }
+
+  /** Parses a cell in the detected format; null for a placeholder, and in a column of text. */
+  CsvFormat.@Nullable Value parseValue(String text) {
+    return formats.isEmpty() ? null : formats.iterator().next().parseValue(text);
+  }
+
+  /** Returns a value with its two readings, and the option that chooses one. */
+  Optional<String> findAmbiguity(boolean hasExplicitType) {
+    if (ambiguousValue != null && formats.size() > 1) {
+      return Optional.of(
+          formats.contains(CsvFormat.POINT)
+              ? "the separator of '%s' may mark thousands or decimals. Pass %s (or comma)"
+                  .formatted(ambiguousValue, options.formatArgument("decimal=point"))
+              : "the day or the month of '%s' may come first. Save it as YYYY-MM-DD, or pass %s (or mdy)"
+                  .formatted(ambiguousValue, options.formatArgument("date-order=dmy")));
+    }
+    if (unsupportedValue != null && !hasText && !hasExplicitType) {
+      return Optional.of(
+          "'%s' looks like a number or a date, but is invalid, has a symbol, or differs in format from earlier values. Save plain values in one format"
+              .formatted(unsupportedValue));
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,281 @@
+package dev.stagewrite.query.source.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Sql;
+import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBAppender;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the files of one input into the table {@link #NAME}. It has the column {@code file_index},
+ * and for each CSV column the original text and the text to cast.
+ */
+public final class CsvTable implements AutoCloseable {
+  public static final String NAME = "stagewrite_csv";
+  private static final int MAXIMUM_MESSAGE_LENGTH = 2000;
+
+  private final Engine engine;
+  private final CsvOptions options;
+  private final List<String> nullTexts;
+  private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
+  private int fileCount;
+  private boolean areAllCellsQuoted = true;
+
+  /** One column of one file. */
+  private record Field(int index, CsvFormatDetector detector) {}
+
+  public CsvTable(Engine engine, CsvOptions options) {
+    this.engine = engine;
+    this.options = options;
+    nullTexts = options.listValues("null=");
+  }
+
+  /** Adds the rows of a UTF-8 file. All files must have the same column names. */
+  public void addFile(Location location, byte[] content) {
+    try {
+      CsvFile file = new CsvFile(content, options);
+      CsvRow header =
+          CsvRow.findHeader(file.readRows().limit(CsvFile.SAMPLE_ROW_COUNT).toList(), options);
+      Map<String, Field> fields = detectFields(file, header);
+      if (columns.isEmpty()) {
+        createTable(fields.keySet());
+      } else if (!fields.keySet().equals(columns.keySet())) {
+        throw StagewriteException.ofInvalidInput(
+            "it has the columns %s, but the files before it have %s",
+            fields.keySet(), columns.keySet());
+      }
+      columns.forEach(
+          (name, column) -> column.addFile(requireNonNull(fields.get(name)).detector(), location));
+      CsvRow lastRow = appendRows(readDataRows(file, header).iterator(), fields);
+      if (lastRow != null && lastRow.cells().get(0).matches("(?i)(grand )?(totals?|sum):?")) {
+        fields.forEach(
+            (name, field) -> refuseTotal(readDataRows(file, header), lastRow, name, field));
+      }
+      fileCount++;
+    } catch (CharacterCodingException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot read %s as CSV: it is not UTF-8; save it as CSV UTF-8", location);
+    } catch (SQLException e) {
+      throw Engine.toException(e);
+    } catch (StagewriteException | CsvParseException e) {
+      String message =
+          e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause().getMessage());
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "Cannot read "
+              + location
+              + " as CSV: "
+              + message.substring(0, Math.min(message.length(), MAXIMUM_MESSAGE_LENGTH)),
+          e);
+    }
+  }
+
+  private static Stream<CsvRow> readDataRows(CsvFile file, CsvRow header) {
+    return file.readRows().filter(row -> row.lineNumber() > header.lineNumber());
+  }
+
+  /** Returns null for a cell that is NULL. */
+  private @Nullable String getText(CsvRow row, int index) {
+    String text = row.cells().get(index);
+    return text.isEmpty() || nullTexts.contains(text) ? null : text;
+  }
+
+  private Map<String, Field> detectFields(CsvFile file, CsvRow header) {
+    List<Field> candidates =
+        IntStream.range(0, header.getWidth())
+            .mapToObj(index -> new Field(index, new CsvFormatDetector(options)))
+            .toList();
+    readDataRows(file, header)
+        .forEach(
+            row -> {
+              row.checkAgainstHeader(header);
+              for (Field field : candidates) {
+                String text = getText(row, field.index());
+                if (text != null) {
+                  field.detector().addCell(text, row.delimiter());
+                }
+              }
+            });
+    Map<String, Field> fields = new LinkedHashMap<>();
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Field field : candidates) {
+      String cell = header.cells().get(field.index());
+      // The row index of pandas and R has no name.
+      String name = cell.isEmpty() ? "column" + field.index() : cell;
+      if (!names.add(name)) {
+        throw StagewriteException.ofInvalidInput("its header has the column '%s' twice", name);
+      }
+      if (!cell.isEmpty() || field.detector().hasCell()) {
+        fields.put(name, field);
+      }
+    }
+    return fields;
+  }
+
+  private void createTable(Set<String> names) {
+    for (String option : options.listValues("type.")) {
+      if (!names.contains(option.substring(0, option.lastIndexOf('=')))) {
+        throw StagewriteException.ofInvalidInput(
+            "the option type.%s names none of its columns %s", option, names);
+      }
+    }
+    StringBuilder definitions = new StringBuilder("file_index INTEGER");
+    for (String name : names) {
+      definitions.append(", text%1$d VARCHAR, value%1$d VARCHAR".formatted(columns.size()));
+      columns.put(name, new CsvColumn(name, options));
+    }
+    engine.execute("CREATE TABLE " + NAME + " (" + definitions + ")");
+  }
+
+  /** Returns the last row. */
+  private @Nullable CsvRow appendRows(Iterator<CsvRow> rows, Map<String, Field> fields)
+      throws SQLException {
+    CsvRow row = null;
+    try (DuckDBAppender appender = engine.getConnection().createAppender(NAME)) {
+      while (rows.hasNext()) {
+        row = rows.next();
+        appender.beginRow().append(fileCount);
+        for (Map.Entry<String, CsvColumn> column : columns.entrySet()) {
+          Field field = requireNonNull(fields.get(column.getKey()));
+          String text = getText(row, field.index());
+          String value = null;
+          if (text != null) {
+            boolean isQuoted = row.quotedIndexes().get(field.index());
+            areAllCellsQuoted &= isQuoted;
+            value =
+                column
+                    .getValue()
+                    .addCell(
+                        text,
+                        field.detector().parseValue(text),
+                        isQuoted && text.indexOf(row.delimiter()) < 0);
+          }
+          appender.append(text).append(value);
+        }
+        appender.endRow();
+      }
+      appender.flush();
+    }
+    return row;
+  }
+
+  /** A spreadsheet's total row would double every sum. "Total" alone can also be a name. */
+  private static void refuseTotal(Stream<CsvRow> rows, CsvRow lastRow, String name, Field field) {
+    BigDecimal total = parseAmount(lastRow, field);
+    if (total.signum() != 0
+        && rows.map(row -> parseAmount(row, field))
+                .reduce(total.negate(), BigDecimal::add)
+                .compareTo(total)
+            == 0) {
+      throw StagewriteException.ofInvalidInput(
+          "its last row is the total of column '%s', and would be counted as data; remove it",
+          name);
+    }
+  }
+
+  private static BigDecimal parseAmount(CsvRow row, Field field) {
+    CsvFormat.Value value = field.detector().parseValue(row.cells().get(field.index()));
+    return value != null && value.type().equals("DECIMAL")
+        ? new BigDecimal(value.text())
+        : BigDecimal.ZERO;
+  }
+
+  /** Returns the select list over {@link #NAME} that gives each column its name and type. */
+  public List<String> formatSelectList() {
+    List<String> items = new ArrayList<>();
+    columns.forEach(
+        (name, column) -> {
+          int index = items.size();
+          String type =
+              column.chooseType(
+                  candidate ->
+                      findText(
+                              "min(text%1$d)",
+                              "GROUP BY value%1$d::%2$s HAVING count(DISTINCT text%1$d) > 1",
+                              index,
+                              candidate)
+                          != null,
+                  areAllCellsQuoted);
+          if (options.findValue("type." + name).isPresent()) {
+            refuseLoss(name, index, type);
+          }
+          items.add(
+              (type.equals("VARCHAR") ? "text" + index : "value" + index + "::" + type)
+                  + " AS "
+                  + Sql.quoteIdentifier(name));
+        });
+    return items;
+  }
+
+  private void refuseLoss(String name, int index, String type) {
+    String widerType =
+        type.matches("INTEGER|BIGINT|DECIMAL.*")
+            ? "DECIMAL(38,18)"
+            : type.equals("DATE") ? "TIMESTAMP" : type;
+    String text =
+        findText(
+            "text%1$d",
+            "WHERE value%1$d IS NOT NULL AND (TRY_CAST(value%1$d AS %2$s) IS NULL OR TRY(value%1$d::%2$s::WIDER <> value%1$d::WIDER))"
+                .replace("WIDER", widerType),
+            index,
+            type);
+    if (text != null) {
+      throw StagewriteException.ofInvalidInput(
+          "Value '%s' in column '%s' of CSV input '%s' does not fit its type %s",
+          text, name, options.inputName(), type);
+    }
+  }
+
+  private @Nullable String findText(
+      String itemFormat, String clauseFormat, int index, String type) {
+    String sql =
+        String.format(
+            java.util.Locale.ROOT,
+            "SELECT " + itemFormat + " FROM " + NAME + " " + clauseFormat + " LIMIT 1",
+            index,
+            type);
+    return engine.query(sql, row -> row.getString(1)).stream()
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether a column has this name, in any letter case. */
+  public boolean hasColumn(String name) {
+    return columns.keySet().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  /** Refuses any of {@code names} whose values can be read in two ways. */
+  public void refuseAmbiguousColumns(Set<String> names) {
+    names.stream().map(columns::get).filter(Objects::nonNull).forEach(CsvColumn::refuseAmbiguity);
+  }
+
+  /** Returns whether an option or the values show that the header is not a data row. */
+  public boolean hasCertainHeader() {
+    return options.findValue("header").isPresent()
+        || columns.values().stream().anyMatch(CsvColumn::hasDistinctHeader);
+  }
+
+  @Override
+  public void close() {
+    engine.execute("DROP TABLE IF EXISTS " + NAME);
+  }
+}

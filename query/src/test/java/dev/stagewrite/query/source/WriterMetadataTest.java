@@ -1,0 +1,222 @@
+package dev.stagewrite.query.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.flatbuffers.FlatBufferBuilder;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.input.InputSplitter;
+import dev.stagewrite.query.input.PinnedInput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.format.KeyValue;
+import org.junit.jupiter.api.Test;
+
+/** Values have the meaning that their writer's footer metadata gives them. */
+class WriterMetadataTest extends InputTestBase {
+  private static final Map<String, String> SPARK = Map.of("org.apache.spark.version", "4.1.2");
+  private static final NanoTime EPOCH = new NanoTime(2_440_588, 0);
+
+  private void addProperties(Path path, Map<String, String> properties) throws IOException {
+    fixture.editFooter(
+        path,
+        footer ->
+            properties.forEach(
+                (key, value) -> footer.addToKey_value_metadata(new KeyValue(key).setValue(value))));
+  }
+
+  private Path writeInt96(String name) throws IOException {
+    return fixture.writeGroups(
+        name,
+        "optional int96 t; repeated int96 ts;",
+        List.of(row -> row.append("t", EPOCH).append("ts", EPOCH)));
+  }
+
+  @Test
+  void readsInt96OfSparkAsInstant() throws IOException {
+    addProperties(writeInt96("in/1.parquet"), SPARK);
+    assertThat(fixture.readRows("in"))
+        .containsExactly("1970-01-01 05:30:00+05:30|['1970-01-01 05:30:00+05:30']");
+  }
+
+  @Test
+  void readsOtherInt96AsTheOtherFilesTimestamps() throws IOException {
+    writeInt96("in/1.parquet");
+    fixture.writeParquet("in/2.parquet", "SELECT TIMESTAMP '1970-01-01' AS t");
+    assertThat(fixture.queryInput("in", "SELECT DISTINCT t FROM t"))
+        .containsExactly("1970-01-01 00:00:00");
+    fixture.writeParquet("in/2.parquet", "SELECT to_timestamp(0) AS t");
+    assertThat(fixture.queryInput("in", "SELECT DISTINCT t FROM t"))
+        .containsExactly("1970-01-01 05:30:00+05:30");
+  }
+
+  @Test
+  void rebasesLegacyCalendarAndDoesNotPruneByStoredValues() throws IOException {
+    // Midnight of 0001-01-01, 1582-10-04 and 2027-01-05 in the hybrid calendar, at UTC+05:30.
+    Path path =
+        fixture.writeParquet(
+            "in.parquet",
+            "SELECT DATE '1970-01-01' + n AS day, {'at': make_timestamptz((n * 86400::BIGINT - 19800) * 1000000)} AS nested FROM unnest([-719164, -141428, 20823]) days(n)");
+    addProperties(path, SPARK);
+    addProperties(
+        path,
+        Map.of("org.apache.spark.legacyDateTime", "", "org.apache.spark.timeZone", "Asia/Kolkata"));
+    assertThat(fixture.queryInput("in.parquet", "SELECT day, nested.at::TIMESTAMP FROM t"))
+        .containsExactly(
+            "0001-01-01|0001-01-01 00:00:00",
+            "1582-10-04|1582-10-04 00:00:00",
+            "2027-01-05|2027-01-05 00:00:00");
+    fixture.writeParquet("in.parquet", "SELECT DATE '1970-01-01' - 719164 AS day");
+    addProperties(path, Map.of("org.apache.spark.version", "2.4.8"));
+    assertThat(
+            fixture.readRows(
+                fixture
+                    .openInput("in.parquet")
+                    .pinInput(List.of(InputFixture.createFilter("day", "EQ", "0001-01-01")))))
+        .containsExactly("0001-01-01");
+  }
+
+  @Test
+  void generatesPandasRangeIndexForEachSplit() throws IOException {
+    String pandas =
+        "{\"index_columns\": [{\"kind\": \"range\", \"name\": \"ID\", \"start\": 100, \"stop\": -14900, \"step\": -3}]}";
+    addProperties(
+        fixture.writeParquet(
+            "in/1.parquet",
+            "SELECT 100 - 3 * range AS expected FROM range(5000)",
+            "ROW_GROUP_SIZE 2048"),
+        Map.of("pandas", pandas));
+    fixture.writeParquet("in/0.parquet", "SELECT 7 AS id, 7 AS expected");
+    PinnedInput input = fixture.openInput("in").pinInput(List.of());
+    assertThat(
+            InputSplitter.splitFiles(input.files(), 1).stream()
+                .flatMap(
+                    files ->
+                        fixture
+                            .readRows(
+                                input.withFiles(files),
+                                input.listColumnNames(),
+                                "SELECT count(*) FROM t WHERE id = expected")
+                            .stream()))
+        .containsExactly("1", "2048", "2048", "904");
+    addProperties(fixture.writeParquet("slice.parquet", "SELECT 1 AS x"), Map.of("pandas", pandas));
+    assertThat(fixture.readRows("slice.parquet")).containsExactly("1");
+  }
+
+  @Test
+  void readsArrowDurationsOfDifferentUnits() throws IOException {
+    addProperties(
+        fixture.writeParquet("in/1.parquet", "SELECT 90::BIGINT AS d"),
+        encodeDurationSchema(TimeUnit.SECOND));
+    addProperties(
+        fixture.writeParquet("in/2.parquet", "SELECT 90000000001 AS d"),
+        encodeDurationSchema(TimeUnit.NANOSECOND));
+    assertThat(fixture.readRows("in")).containsExactly("00:01:30", "00:01:30");
+  }
+
+  private static Map<String, String> encodeDurationSchema(short unit) {
+    FlatBufferBuilder builder = new FlatBufferBuilder();
+    int field =
+        Field.createField(
+            builder,
+            builder.createString("d"),
+            true,
+            Type.Duration,
+            Duration.createDuration(builder, unit),
+            0,
+            0,
+            0);
+    int schema =
+        Schema.createSchema(
+            builder, (short) 0, Schema.createFieldsVector(builder, new int[] {field}), 0, 0);
+    builder.finishSizePrefixed(
+        Message.createMessage(builder, (short) 4, MessageHeader.Schema, schema, 0, 0));
+    return Map.of("ARROW:schema", Base64.getEncoder().encodeToString(builder.sizedByteArray()));
+  }
+
+  @Test
+  void truncatesNanosecondsAndKeepsLateDatesOfOtherFiles() throws IOException {
+    fixture.writeParquet(
+        "in/1.parquet",
+        "SELECT text::TIMESTAMP_NS AS t, (text || '+05:30')::TIMESTAMPTZ_NS AS instant, MAP {1: t} AS m FROM unnest(['2026-12-31 23:59:59.9999999', '1968-12-31 23:59:59.9999999']) v(text)");
+    fixture.writeParquet("in/2.parquet", "SELECT TIMESTAMP '9999-12-31' AS t");
+    assertThat(fixture.queryInput("in", "SELECT t, year(instant), m[1]::DATE FROM t"))
+        .containsExactly(
+            "2026-12-31 23:59:59.999999|2026|2026-12-31",
+            "1968-12-31 23:59:59.999999|1968|1968-12-31",
+            "9999-12-31 00:00:00|NULL|NULL");
+  }
+
+  @Test
+  void readsLegacyListsAndMaps() throws IOException {
+    fixture.writeGroups(
+        "in.parquet",
+        """
+        optional group avro (LIST) { repeated group array { required int32 sku; } }
+        optional group thrift (LIST) { repeated group thrift_tuple { required int32 sku; } }
+        optional group hive (LIST) { repeated group bag { optional int32 array_element; } }
+        optional group nested (LIST) { repeated group array (LIST) { repeated int32 array; } }
+        optional group pairs (MAP_KEY_VALUE) { repeated group map { required int32 key; optional int32 value; } }
+        repeated group protobuf { required int32 sku; }
+        """,
+        List.of(
+            row -> {
+              IntStream.range(0, 5).forEach(index -> row.addGroup(index).addGroup(0).add(0, index));
+              row.addGroup(5).add(0, 5);
+            }));
+    assertThat(fixture.readRows("in.parquet"))
+        .containsExactly("[{'sku': 0}]|[{'sku': 1}]|[2]|[[3]]|{4=NULL}|[{'sku': 5}]");
+  }
+
+  @Test
+  void derivesTheTypesThatDuckDbWrote() throws IOException {
+    String sql =
+        Stream.of(
+                "BOOLEAN",
+                "TINYINT",
+                "SMALLINT",
+                "INT",
+                "BIGINT",
+                "UTINYINT",
+                "USMALLINT",
+                "UINTEGER",
+                "UBIGINT",
+                "FLOAT",
+                "DOUBLE",
+                "DECIMAL(4,1)",
+                "DECIMAL(30,2)",
+                "DATE",
+                "TIME",
+                "TIMETZ",
+                "TIMESTAMP",
+                "TIMESTAMPTZ",
+                "INTERVAL",
+                "TEXT",
+                "JSON",
+                "BLOB",
+                "UUID",
+                "VARIANT",
+                "INT[][]",
+                "MAP(TEXT, STRUCT(a INT)[])")
+            .map(type -> "NULL::" + type)
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    fixture.writeParquet("in.parquet", sql);
+    assertThat(fixture.openInput("in.parquet").getColumns())
+        .map(Column::type)
+        .isEqualTo(fixture.engine.describeQuery(sql).stream().map(Column::type).toList());
+    assertThat(fixture.readRows("in.parquet")).isEqualTo(fixture.queryRows(sql));
+  }
+}
