@@ -7,7 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.query.output.ResultWriter;
+import dev.stagewrite.query.sink.ResultWriter;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.output.ParquetImporter;
+import dev.stagewrite.query.sink.ParquetImporter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
-import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.sink.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -15,10 +15,10 @@ import dev.stagewrite.query.exchange.LocationHint;
 import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
-import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.sink.ResultStream;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.stagewrite.query.exchange.block;
 
 import dev.stagewrite.query.engine.NativeFunction;
-import dev.stagewrite.query.output.ResultStream;
+import dev.stagewrite.query.sink.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

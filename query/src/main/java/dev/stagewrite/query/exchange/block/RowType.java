@@ -2,8 +2,8 @@ package dev.stagewrite.query.exchange.block;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.LogicalTypes;
-import dev.stagewrite.query.output.ResultStream;
 import dev.stagewrite.query.plan.ExchangeColumn;
+import dev.stagewrite.query.sink.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

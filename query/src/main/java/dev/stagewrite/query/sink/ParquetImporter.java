@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.sink;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;

@@ -1,4 +1,4 @@
-package dev.stagewrite.query.output;
+package dev.stagewrite.query.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
