@@ -41,7 +41,8 @@ The scan stage of `aggregate_unordered`, 26 million rows into 512 partitions on 
 | 128 | 12.5, 11.9 | 20, 10 | 445 |
 
 Copying short strings by words, together with uploading runs without merging them, saved 4 to 10% of the scan stage of `deduplicate_events` in four
-paired runs. The two were not measured apart.
+paired runs. The two were not measured apart. One unpaired run of each on a cluster showed no gain: 109 s against 87 before, while the unchanged
+consumers took 111 against 91.
 
 **Distance from the limit.** Three passes over a decoded row at about 10 GB/s would take 30 ns for the events (calculated), and zstd about 60 ns
 on their one high-cardinality string. The encoder takes 130 to 240. No Java method has more than 6% of the profile. Scattering rows into a buffer for each

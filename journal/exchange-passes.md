@@ -9,7 +9,8 @@ Smaller batches would multiply requests and output files. Separately, `median` a
 
 A batch fetches many small partitions, and runs its query once for each group of them. All passes feed one sink.
 
-Seconds that the batches computed, producers + consumers, on an idle machine with 8 slots; `bin/benchmark suite --scale 0.4`, single runs:
+Seconds that the batches computed, producers + consumers, on a virtual machine with 8 slots; `bin/benchmark suite --scale 0.4`. These are single runs, and that machine
+later varied by 25% between runs:
 
 | Query | One pass; four partitions for each expected batch | Passes of 100,000 rows; about 512 partitions | Of 500,000 rows |
 |---|---|---|---|
@@ -22,6 +23,9 @@ Seconds that the batches computed, producers + consumers, on an idle machine wit
 Consumers gained 8 to 36%, less than the halving that was expected. Producers first lost much of that to the larger partition count, and
 [shorter runs](exchange-format.md#the-encoder) won part of it back. Unexpectedly, `events_with_shipments` wrote 1,849 MB in place of 3,153, probably because a pass keeps a
 shipment's rows close together.
+
+With 128 partitions in place of 512, producers took 9.0, 8.9 and 9.2 CPU s against 10.3, 10.9 and 10.0 for `aggregate_unordered` at scale 0.2, and 28.5 against 33.3 for
+`deduplicate_events`. Consumers changed by less than 3% on average. Both variants ran at the same time on one loaded machine. Passes therefore ask for at most 128.
 
 ## More memory
 

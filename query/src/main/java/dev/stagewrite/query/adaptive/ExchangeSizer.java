@@ -45,6 +45,11 @@ public record ExchangeSizer(SizingSettings settings) {
   /** The size of a partition that a consumer can process in the CPU cache. */
   private static final long PASS_BYTES = 1_000_000;
 
+  /**
+   * More partitions cost the producers more than smaller passes save (journal/exchange-passes.md).
+   */
+  private static final int MAXIMUM_PASS_PARTITION_COUNT = 128;
+
   /** The partition count above which further ones cost more in small blocks than they balance. */
   private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
 
@@ -108,7 +113,9 @@ public record ExchangeSizer(SizingSettings settings) {
         Math.max(
             batchCount,
             Math.min(
-                Math.max((long) PARTITIONS_PER_BATCH * batchCount, expectedBytes / PASS_BYTES),
+                Math.max(
+                    (long) PARTITIONS_PER_BATCH * batchCount,
+                    Math.min(MAXIMUM_PASS_PARTITION_COUNT, expectedBytes / PASS_BYTES)),
                 MAXIMUM_SPARE_PARTITION_COUNT));
     int count = Math.max(1, settings.slotCount());
     while (count < minimumCount) {
