@@ -52,6 +52,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [planning-time](planning-time.md) | Parallel listings and footer reads cut the planning of 250,000 listed files from about 25 s to 8 s on one machine. |
 | [parquet-encoder](parquet-encoder.md) | A Java encoder reads DuckDB's vectors: about 1.1 CPU s for a batch, against 1.5 s with `COPY`. |
 | [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |
+| [file-layout](file-layout.md) | Exchanges by partition and by sampled sort ranges; file sizes; page indexes and Bloom filters |
 
 ## Cluster
 
