@@ -75,7 +75,8 @@ six jobs, that history still missed the set comparison.
 | 18: inserted keys match | 33 |
 | 18: no `--base-version` | 33 |
 
-A seed now has about 500 events, so the test suite runs 2,500 seeds. Seeds 0 to 4,999 had 2,530,775 events and no violation.
+A seed now has about 500 events. Halving the seed count was rejected: 2,500 is only 1.2 times the depth of the hardest guard, and any
+change to the order of requests moves that depth. Seeds 0 to 4,999 had 2,530,775 events and no violation.
 The guards of `model/stages.pml` that the query runtime implements, such as the digest of recomputed output, are outside this simulation.
 
 ## Results

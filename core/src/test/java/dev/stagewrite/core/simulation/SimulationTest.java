@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
  */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.first-seed", 0);
-  private static final int SEED_COUNT = Integer.getInteger("simulation.seed-count", 2500);
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seed-count", 5000);
 
   @Test
   void keepsPromisesUnderEverySeed() {

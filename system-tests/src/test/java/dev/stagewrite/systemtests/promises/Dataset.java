@@ -19,7 +19,10 @@ enum Dataset {
    * A job is short, and a projection's files have 2.5 to 10 MB. The store writes data files of 2
    * MiB or more with direct I/O, in chunks of 4 MiB.
    */
-  WIDE(3, 6000, 2000, 3000, 1000);
+  WIDE(3, 6000, 2000, 3000, 1000),
+
+  /** Each file's exchange object exceeds 256 KiB, above which its only copy is on its worker. */
+  EXCHANGE(6, 6000, 400, 3000, 200);
 
   static final int ROWS_PER_ROW_GROUP = 2048;
 

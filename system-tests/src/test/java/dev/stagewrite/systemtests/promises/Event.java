@@ -24,6 +24,8 @@ sealed interface Event {
   /** What a {@link Call} asked for. */
   enum Operation {
     RUN,
+    STAGE,
+    RESTART,
     COMMIT,
     ABORT,
     TAG,
@@ -46,9 +48,9 @@ sealed interface Event {
 
   /**
    * The table's last version at a moment after a job was planned, which bounds the job's base
-   * version.
+   * version until it is restarted.
    */
-  record Planning(String table, String jobId, long version) implements Event {}
+  record Planning(String table, String jobId, long version, long nanos) implements Event {}
 
   /**
    * A request and its response.

@@ -38,7 +38,7 @@ class HistoryCheckerTest {
               new Event.Submission(TABLE, SECOND),
               createAcknowledgment(SECOND, 2),
               new Event.Submission(TABLE, THIRD),
-              new Event.Planning(TABLE, "third", 2),
+              new Event.Planning(TABLE, "third", 2, 25),
               createAcknowledgment(THIRD, 3),
               new Event.Read(TABLE, Event.Source.POINTER, 40, 41, 3, JOBS, 3, rows, null, false),
               new Event.Inventory(TABLE, List.of())));
@@ -176,8 +176,29 @@ class HistoryCheckerTest {
 
   @Test
   void findsOverwriteOfRowsThatAreNewerThanItsBase() {
-    assertThat(findBrokenPromises(new Event.Planning(TABLE, "third", 1)))
+    assertThat(findBrokenPromises(new Event.Planning(TABLE, "third", 1, 15)))
         .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void findsDeleteOfNewerRowsUnlessItWasRestarted() {
+    JobSpecification delete = specifyJob("fourth", WriteMode.DELETE, 1);
+    events.add(new Event.Submission(TABLE, delete));
+    events.add(new Event.Planning(TABLE, "fourth", 2, 25));
+    events.add(createAcknowledgment(delete, 4));
+    Event.Call restart =
+        createFailure(Event.Operation.RESTART, "fourth", ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(findBrokenPromises()).containsExactly(Promise.P4);
+    assertThat(findBrokenPromises(restart)).isEmpty();
+    assertThat(findBrokenPromises(restart, new Event.Planning(TABLE, "fourth", 2, 51)))
+        .containsExactly(Promise.P4);
+  }
+
+  @Test
+  void findsPublishedJobWhoseCheckFails() {
+    JobSpecification job = specifyJob("fourth", WriteMode.APPEND, 10);
+    assertThat(findBrokenPromises(new Event.Submission(TABLE, job), createAcknowledgment(job, 4)))
+        .containsExactly(Promise.CHECKS);
   }
 
   @Test

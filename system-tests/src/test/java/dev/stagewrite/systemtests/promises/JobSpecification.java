@@ -30,17 +30,44 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
         "max(region) AS region, count(*) AS item, sum(id * %d)::BIGINT AS amount, min(payload) AS note",
         "GROUP BY shipment"),
     LATEST_ROWS(
-        "scan events(, window)? [|] window",
+        "scan events(, window)? [|] window[^|]*",
         "region, id AS item, id * %d AS amount, payload AS note",
-        "QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY id DESC) = 1");
+        "QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY id DESC) = 1"),
+    TIED_RANKS("shipment"),
+    RANDOM_RANKS("floor(random() * 1000)");
 
     /** Matches the stages that {@code run --dry-run} must report. */
     final String stagesPattern;
 
+    private final String source;
     private final String columnsFormat;
     private final String lastClause;
 
+    /**
+     * Numbers tied rows within {@code groupExpression}, and joins that result with itself by
+     * number. It equals the projection only if all batches read one numbering (rules 14 and 16).
+     */
+    Query(String groupExpression) {
+      this(
+          "scan events [|] window [|] inner join",
+          """
+          (WITH grouped AS (SELECT *, %s AS group_key FROM events),
+            ranked AS (
+              SELECT *, group_key || '/' || row_number() OVER (PARTITION BY group_key ORDER BY region) AS rank_key
+              FROM grouped)
+          SELECT a.id, a.region, b.payload FROM ranked a JOIN ranked b USING (rank_key)) AS events
+          """
+              .formatted(groupExpression),
+          "region, id AS item, id * %d AS amount, payload AS note",
+          "");
+    }
+
     Query(String stagesPattern, String columnsFormat, String lastClause) {
+      this(stagesPattern, "events", columnsFormat, lastClause);
+    }
+
+    Query(String stagesPattern, String source, String columnsFormat, String lastClause) {
+      this.source = source;
       this.stagesPattern = stagesPattern;
       this.columnsFormat = columnsFormat;
       this.lastClause = lastClause;
@@ -54,9 +81,10 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
     String sql =
         String.format(
             Locale.ROOT,
-            "SELECT '%s' AS job, %s FROM events WHERE id >= %d AND id %% 7 <> %d%s %s",
+            "SELECT '%s' AS job, %s FROM %s WHERE id >= %d AND id %% 7 <> %d%s %s",
             jobId,
             String.format(Locale.ROOT, query.columnsFormat, factor),
+            query.source,
             getMinimumId(),
             factor % 7,
             hasOneRegion() ? " AND events.region = " + getRegion() : "",
@@ -82,6 +110,26 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
         : group.region() == getRegion();
   }
 
+  /** Returns whether the job is first staged with an extra input file, and then restarted. */
+  boolean needsRestart() {
+    return hasQuery() && factor % 11 < 2;
+  }
+
+  /** Returns the {@code --check} options. */
+  List<String> formatChecks() {
+    return hasQuery() && factor % 5 == 0
+        ? List.of("FROM t WHERE job " + (hasFailingCheck() ? "= '" : "<> '") + jobId + "'")
+        : List.of();
+  }
+
+  boolean hasFailingCheck() {
+    return hasQuery() && factor % 10 == 0;
+  }
+
+  private boolean hasQuery() {
+    return mode != WriteMode.DELETE && mode != WriteMode.COMPACT;
+  }
+
   private boolean hasOneRegion() {
     return mode != WriteMode.APPEND && mode != WriteMode.OVERWRITE;
   }
@@ -93,7 +141,7 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   /** Computes the result of {@link #toSql} without a SQL engine. */
   Map<RowGroup, RowDigest> computeExpectedRows() {
-    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+    if (!hasQuery()) {
       return Map.of();
     }
     Stream<OutputRow> rows =
@@ -123,7 +171,7 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   private Stream<OutputRow> computeOutput(Stream<InputRow> rows) {
     return switch (query) {
-      case PROJECTION -> rows.map(this::projectRow);
+      case PROJECTION, TIED_RANKS, RANDOM_RANKS -> rows.map(this::projectRow);
       case ID_TOTALS ->
           groupRows(rows, InputRow::id)
               .map(

@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.S3ObjectStore;
@@ -35,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
- * writers share one table, and a third has its own. Two more, which are optional, run jobs of the
- * large and the wide dataset. With {@code -Dstagewrite.spark-class-path}, the Spark connector races
+ * writers share one table, and a third has its own. Three more, which are optional, run jobs of the
+ * other datasets. With {@code STAGEWRITE_CATALOGS}, two more share a table in {@code
+ * iceberg://lake/billing}. With {@code -Dstagewrite.spark-class-path}, the Spark connector races
  * the third.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * tables.
  */
 public final class LoadDriver implements AutoCloseable {
+  /** The part of a table's name that says that it is in a REST catalog. */
+  static final String REST_TABLE_NAME = "rest";
+
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
   private static final List<WriteMode> MODES =
       List.of(
@@ -59,6 +64,8 @@ public final class LoadDriver implements AutoCloseable {
           WriteMode.UPSERT,
           WriteMode.DELETE,
           WriteMode.COMPACT);
+  private static final List<WriteMode> SPARK_MODES =
+      MODES.stream().filter(mode -> !mode.isRewrite()).toList();
   private static final long PART_SIZE_BYTES = 5 << 20;
   private final History history;
   private final List<TableClients> tables = new ArrayList<>();
@@ -88,10 +95,17 @@ public final class LoadDriver implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(TlsSetup.createClientContext(variables))
             .build();
-    for (String name :
-        hasLargeJobs ? List.of("shared", "single", "large", "wide") : List.of("shared", "single")) {
+    List<String> names = new ArrayList<>(List.of("shared", "single"));
+    if (hasLargeJobs) {
+      names.addAll(List.of("large", "wide", "exchange"));
+    }
+    if (variables.containsKey(Catalogs.FILE_VARIABLE)) {
+      names.add(REST_TABLE_NAME);
+    }
+    for (String name : names) {
+      String root = name.equals(REST_TABLE_NAME) ? "iceberg://lake/billing" : "s3://warehouse";
       String suffix = name + "_" + seed;
-      Table table = Table.at(environment, Location.parse("s3://warehouse/promises_" + suffix));
+      Table table = Table.at(environment, Location.parse(root + "/promises_" + suffix));
       tables.add(
           new TableClients(
               table,
@@ -101,6 +115,7 @@ public final class LoadDriver implements AutoCloseable {
                   switch (name) {
                     case "large" -> Dataset.LARGE;
                     case "wide" -> Dataset.WIDE;
+                    case "exchange" -> Dataset.EXCHANGE;
                     default -> Dataset.SMALL;
                   }),
               coordinator,
@@ -120,7 +135,7 @@ public final class LoadDriver implements AutoCloseable {
           50,
           random ->
               sparkClient.completeJob(
-                  specifyJob("spark-", random, SparkClient.QUERIES, Dataset.SMALL)));
+                  specifyJob("spark-", random, SPARK_MODES, SparkClient.QUERIES, Dataset.SMALL)));
     }
   }
 
@@ -139,12 +154,22 @@ public final class LoadDriver implements AutoCloseable {
         Sleeper.SYSTEM.sleep(Duration.ofSeconds(5));
       }
       driver.finishLoad();
+      System.out.println(
+          "zombieWriteCount="
+              + driver.tables.stream().mapToInt(TableClients::getZombieWriteCount).sum());
     }
     HistoryChecker.main(new String[] {arguments[0]});
   }
 
   int getWriterCount() {
-    return tables.size() + 1;
+    return listWriters().size();
+  }
+
+  private List<TableClients> listWriters() {
+    Stream<TableClients> sharedTables =
+        tables.stream()
+            .filter(table -> table.equals(tables.get(0)) || table.getTable().isInCatalog());
+    return Stream.concat(sharedTables, tables.stream()).toList();
   }
 
   int getCommitCount() {
@@ -166,7 +191,7 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   private void startClients(List<URI> catalogs) {
-    for (TableClients table : Stream.concat(Stream.of(tables.get(0)), tables.stream()).toList()) {
+    for (TableClients table : listWriters()) {
       // The other queries divide the wide rows into files that are too small for direct I/O.
       List<Query> queries =
           table.getDataset() == Dataset.WIDE ? List.of(Query.PROJECTION) : List.of(Query.values());
@@ -174,28 +199,32 @@ public final class LoadDriver implements AutoCloseable {
           50,
           random ->
               table.completeJob(
-                  specifyJob("job-", random, queries, table.getDataset()), random.nextBoolean()));
+                  specifyJob("job-", random, MODES, queries, table.getDataset()),
+                  random.nextBoolean()));
     }
     for (TableClients table : tables) {
       startLoop(
           400, random -> table.getReader().readTable(null, random.nextInt(3) == 0 ? random : null));
+      if (table.getTable().isInCatalog()) {
+        continue;
+      }
       startLoop(
           400,
           random ->
               table.getReader().readTable(catalogs.get(random.nextInt(catalogs.size())), null));
     }
     startLoop(600, random -> chooseTable(random).interfereWithJob(random));
-    startLoop(3000, random -> chooseTable(random).rollBackTable(random));
-    startLoop(1000, random -> chooseTable(random).expireVersions());
+    startLoop(3000, random -> choosePathTable(random).rollBackTable(random));
+    startLoop(1000, random -> choosePathTable(random).expireVersions());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
   }
 
   private JobSpecification specifyJob(
-      String idPrefix, Random random, List<Query> queries, Dataset dataset) {
+      String idPrefix, Random random, List<WriteMode> modes, List<Query> queries, Dataset dataset) {
     return new JobSpecification(
         idPrefix + jobCount.incrementAndGet(),
-        MODES.get(random.nextInt(MODES.size())),
+        modes.get(random.nextInt(modes.size())),
         random.nextInt(1, 1000),
         queries.get(random.nextInt(queries.size())),
         dataset);
@@ -203,6 +232,13 @@ public final class LoadDriver implements AutoCloseable {
 
   private TableClients chooseTable(Random random) {
     return tables.get(random.nextInt(tables.size()));
+  }
+
+  private TableClients choosePathTable(Random random) {
+    return Stream.generate(() -> chooseTable(random))
+        .filter(table -> !table.getTable().isInCatalog())
+        .findFirst()
+        .orElseThrow();
   }
 
   private void startLoop(int maximumPauseMillis, Consumer<Random> action) {

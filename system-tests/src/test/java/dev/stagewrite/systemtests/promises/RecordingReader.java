@@ -41,6 +41,7 @@ import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,6 +235,15 @@ final class RecordingReader {
   }
 
   private Optional<TableMetadata> loadFromPointer() {
+    if (table.isInCatalog()) {
+      return table
+          .getEnvironment()
+          .catalogs()
+          .getClient(table.getLocation())
+          .findTable(table.getLocation())
+          .map(LoadTableResponse::tableMetadata)
+          .filter(metadata -> metadata.currentSnapshot() != null);
+    }
     Location prefix = table.getLocation().resolve("metadata");
     return table
         .getStore()

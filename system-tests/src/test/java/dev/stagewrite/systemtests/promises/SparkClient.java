@@ -60,7 +60,9 @@ final class SparkClient {
             .findFirst()
             .orElseThrow();
     if (job.mode() != WriteMode.APPEND) {
-      history.addEvent(new Event.Planning(table.getLocation().getName(), job.jobId(), baseVersion));
+      history.addEvent(
+          new Event.Planning(
+              table.getLocation().getName(), job.jobId(), baseVersion, history.getNanos()));
     }
     return sendJob(job, baseVersion);
   }

@@ -89,6 +89,19 @@ final class StoredInput {
     return environment.store().deleteObjects(List.of(getFirstFile(jobId))).isEmpty();
   }
 
+  /** Adds a copy of the first file, whose rows must be absent after a restart. */
+  boolean uploadExtraFile(String jobId) {
+    return uploadFile(getExtraFile(jobId), firstFile);
+  }
+
+  boolean deleteExtraFile(String jobId) {
+    return environment.store().deleteObjects(List.of(getExtraFile(jobId))).isEmpty();
+  }
+
+  private Location getExtraFile(String jobId) {
+    return root.resolve(jobId).resolve("extra.parquet");
+  }
+
   private Location getFirstFile(String jobId) {
     return root.resolve(jobId).resolve("first.parquet");
   }

@@ -74,6 +74,9 @@ final class TableChecker {
   }
 
   private void assignVersion(long version, String jobId) {
+    if (jobs.containsKey(jobId) && jobs.get(jobId).hasFailingCheck()) {
+      addViolation(Promise.CHECKS, jobId + " has a failing check, and version " + version);
+    }
     if (!jobByVersion.computeIfAbsent(version, key -> jobId).equals(jobId)) {
       addViolation(
           Promise.P4,
@@ -95,7 +98,14 @@ final class TableChecker {
 
   /** Returns the version that was current when {@code version} was committed. */
   private long getPredecessor(long version) {
-    return restoredVersions.getOrDefault(version - 1, version - 1);
+    // In a REST catalog, a commit that failed can leave a gap, and the load has no rollback.
+    return isInRestCatalog()
+        ? Objects.requireNonNullElse(jobByVersion.lowerKey(version), 0L)
+        : restoredVersions.getOrDefault(version - 1, version - 1);
+  }
+
+  private boolean isInRestCatalog() {
+    return events.get(0).table().startsWith("promises_" + LoadDriver.REST_TABLE_NAME);
   }
 
   /** Numbers the table's states in order: each commit, then the rollback that may follow it. */
@@ -223,6 +233,7 @@ final class TableChecker {
       LongStream.concat(
               LongStream.iterate(computeStateIndex(read), index -> index > 1, index -> index - 1)
                   .map(this::getCurrentVersion)
+                  .filter(version -> !isInRestCatalog() || jobByVersion.containsKey(version))
                   .distinct()
                   .limit(TableClients.RETAINED_VERSION_COUNT),
               tags.stream()
@@ -238,7 +249,7 @@ final class TableChecker {
   }
 
   /**
-   * An overwrite replaces only rows that existed when it was planned, or in a base version that a
+   * A job replaces only rows that existed when it was last planned, or in a base version that a
    * client named.
    */
   private void checkConflict(Event.Planning planning) {
@@ -249,11 +260,13 @@ final class TableChecker {
             .map(Event.Call::version)
             .filter(Objects::nonNull)
             .reduce(planning.version(), Math::max);
-    // A rewrite may have been restarted on a later base. It must equal a run on its predecessor,
-    // which checkRows verifies.
-    if (version != null
-        && expectedRows.containsKey(version)
-        && !jobs.get(planning.jobId()).mode().isRewrite()) {
+    boolean wasRestartedLater =
+        calls.stream()
+            .filter(call -> call.operation() == Event.Operation.RESTART)
+            .anyMatch(
+                call ->
+                    planning.jobId().equals(call.jobId()) && call.startNanos() > planning.nanos());
+    if (version != null && expectedRows.containsKey(version) && !wasRestartedLater) {
       selectReplacedGroups(jobs.get(planning.jobId()), expectedRows.get(getPredecessor(version)))
           .stream()
           .filter(group -> versionByJob.get(group.jobId()) > baseVersion)
@@ -320,6 +333,8 @@ final class TableChecker {
           // Cleanup can delete the base files of a rewrite once a rival has replaced them.
           case OBJECT_CHANGED ->
               jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).mode().isRewrite();
+          case VERIFICATION_MISMATCH ->
+              jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).hasFailingCheck();
           case FRAGMENTS_MISSING -> call.operation() == Event.Operation.COMMIT;
           default -> TRANSIENT_CODES.contains(code);
         };

@@ -19,7 +19,10 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.CheckRunner;
+import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.StageSummary;
 import dev.stagewrite.systemtests.promises.JobSpecification.Query;
 import dev.stagewrite.systemtests.promises.RecordingReader.Versions;
@@ -56,6 +59,7 @@ final class TableClients {
   private final List<JobSpecification> submittedJobs = new CopyOnWriteArrayList<>();
   private final Set<String> plannedJobIds = ConcurrentHashMap.newKeySet();
   private final AtomicInteger commitCount = new AtomicInteger();
+  private final AtomicInteger zombieWriteCount = new AtomicInteger();
 
   TableClients(
       Table table,
@@ -82,6 +86,11 @@ final class TableClients {
     return input.getDataset();
   }
 
+  /** Returns how many late writes of injected zombies the coordinators have reported. */
+  int getZombieWriteCount() {
+    return zombieWriteCount.get();
+  }
+
   int getCommitCount() {
     return commitCount.get();
   }
@@ -95,10 +104,13 @@ final class TableClients {
               coordinator.explainQuery(createRequest(specifyFirstJob(query))).stages().stream()
                   .map(StageSummary::description)
                   .collect(Collectors.joining(" | ")))
-          .as("the stages of query %s", query)
-          .matches(query.stagesPattern + "( [|] write the rows .*)?");
+          .as("the stages of query %s on dataset %s", query, getDataset())
+          .matches(query.stagesPattern + "( [|] write the rows [^|]*)?");
     }
     completeJob(specifyFirstJob(Query.PROJECTION), true);
+    if (table.isInCatalog()) {
+      return;
+    }
     history.recordCall(
         table,
         Event.Operation.TAG,
@@ -108,7 +120,7 @@ final class TableClients {
   }
 
   private JobSpecification specifyFirstJob(Query query) {
-    return new JobSpecification("first", WriteMode.OVERWRITE, 1, query, getDataset());
+    return new JobSpecification("first", WriteMode.OVERWRITE, 2, query, getDataset());
   }
 
   /**
@@ -116,17 +128,16 @@ final class TableClients {
    * version, restarts a rewrite once, or aborts.
    */
   void completeJob(JobSpecification job, boolean overridesConflict) {
-    while (!changeInput(Event.Operation.UPLOAD_INPUT, job, input::uploadFirstFile)) {
-      Sleeper.SYSTEM.sleep(RETRY_DELAY);
-    }
-    awaitInjectedStaleness();
+    awaitInputChange(Event.Operation.UPLOAD_INPUT, job, input::uploadFirstFile);
     history.addEvent(new Event.Submission(getName(), job));
     submittedJobs.add(job);
-    Event.Call call = runJob(job);
+    Event.Call call = job.needsRestart() ? stageAndRestartJob(job) : runJob(job);
     boolean mayRestart = overridesConflict;
     while (call.failure() != null && call.failure().code() != ErrorCode.JOB_ABORTED) {
-      if (job.mode().isRewrite() && !call.failure().code().isRetryable()) {
-        call = mayRestart ? runJob(job, true) : abortJob(job.jobId());
+      if (call.failure().code() == ErrorCode.VERIFICATION_MISMATCH) {
+        call = abortJob(job.jobId());
+      } else if (job.mode().isRewrite() && !call.failure().code().isRetryable()) {
+        call = mayRestart ? restartJob(job) : abortJob(job.jobId());
         mayRestart = false;
       } else if (call.failure().code() != ErrorCode.CONFLICT) {
         Sleeper.SYSTEM.sleep(RETRY_DELAY);
@@ -144,6 +155,32 @@ final class TableClients {
       commitCount.incrementAndGet();
     }
     changeInput(Event.Operation.DELETE_INPUT, job, input::deleteFirstFile);
+  }
+
+  private Event.Call stageAndRestartJob(JobSpecification job) {
+    awaitInputChange(Event.Operation.UPLOAD_INPUT, job, input::uploadExtraFile);
+    submitJob(job, Event.Operation.STAGE);
+    awaitInputChange(Event.Operation.DELETE_INPUT, job, input::deleteExtraFile);
+    return restartJob(job);
+  }
+
+  private Event.Call restartJob(JobSpecification job) {
+    while (true) {
+      plannedJobIds.remove(job.jobId());
+      Event.Call call = submitJob(job, Event.Operation.RESTART);
+      if (call.failure() == null || !call.failure().code().isRetryable()) {
+        return call;
+      }
+      Sleeper.SYSTEM.sleep(RETRY_DELAY);
+    }
+  }
+
+  private void awaitInputChange(
+      Event.Operation operation, JobSpecification job, Predicate<String> request) {
+    while (!changeInput(operation, job, request)) {
+      Sleeper.SYSTEM.sleep(RETRY_DELAY);
+    }
+    awaitInjectedStaleness();
   }
 
   /**
@@ -237,18 +274,28 @@ final class TableClients {
 
   private List<String> listUnreferencedObjects(Set<Location> referencedFiles) {
     List<Location> objects = new ArrayList<>();
-    for (String prefix : List.of("data", "_jobs", "_exchange")) {
+    TableLayout layout = table.getLayout();
+    for (Location prefix :
+        List.of(layout.getDataPrefix(), layout.getJobsPrefix(), layout.getExchangePrefix())) {
       table
           .getStore()
           .forEachPage(
-              table.getLocation().resolve(prefix),
+              prefix,
               ObjectStore.Depth.DESCENDANTS,
               page -> page.objects().forEach(object -> objects.add(object.location())));
     }
+    // Stage records may remain only as long as their job's plan. A profile remains for 7 days.
+    Set<String> plannedPrefixes =
+        objects.stream()
+            .map(Location::uri)
+            .filter(uri -> uri.contains("/plans/"))
+            .map(uri -> uri.replaceFirst("/plans/.*", ""))
+            .collect(Collectors.toSet());
     return objects.stream()
         .filter(object -> !referencedFiles.contains(object))
         .map(Location::uri)
-        .filter(uri -> !uri.matches(".*/(plans/.*|stages/.*|profile)"))
+        .filter(uri -> !uri.matches(".*/_jobs/[^/]+/profile"))
+        .filter(uri -> !plannedPrefixes.contains(uri.replaceFirst("/(plans/.*|stages/[^/]*)$", "")))
         .toList();
   }
 
@@ -269,25 +316,30 @@ final class TableClients {
             job.toSql(),
             Map.of("events", input.getPrefixes(job.jobId())))
         .withPartitionBy(List.of("region"))
+        .withChecks(job.formatChecks())
         .withBatchSizeBytes(job.getBatchSizeBytes());
   }
 
   private Event.Call runJob(JobSpecification job) {
-    return runJob(job, false);
+    return submitJob(job, Event.Operation.RUN);
   }
 
-  private Event.Call runJob(JobSpecification job, boolean shouldRestart) {
+  private Event.Call submitJob(JobSpecification job, Event.Operation operation) {
+    JobSubmission submission =
+        new JobSubmission(createRequest(job), operation != Event.Operation.STAGE, FAULTS)
+            .withRestart(operation == Event.Operation.RESTART);
     return history.recordCall(
         table,
-        Event.Operation.RUN,
+        operation,
         job.jobId(),
         null,
-        () ->
-            coordinator
-                .runJob(
-                    new JobSubmission(createRequest(job), true, FAULTS).withRestart(shouldRestart),
-                    this::recordPlanning)
-                .result());
+        () -> {
+          JobProgress end =
+              coordinator.runJob(
+                  submission, submission.shouldCommit() ? this::recordPlanning : progress -> {});
+          zombieWriteCount.addAndGet(end.isAlreadyCommitted() ? 0 : end.zombieWriteCount());
+          return end.result();
+        });
   }
 
   private void recordPlanning(JobProgress progress) {
@@ -296,7 +348,10 @@ final class TableClients {
       reader
           .findVersions()
           .map(Versions::lastVersion)
-          .ifPresent(version -> history.addEvent(new Event.Planning(getName(), jobId, version)));
+          .ifPresent(
+              version ->
+                  history.addEvent(
+                      new Event.Planning(getName(), jobId, version, history.getNanos())));
     }
   }
 
@@ -315,9 +370,10 @@ final class TableClients {
             return Committer.getOutcome(
                 jobId, new JobInspector(table).findOutcome(jobId).orElseThrow(() -> e));
           }
-          return new Committer(job)
-              .commitJob(
-                  baseVersion == null ? job.getPlan().baseVersion() : baseVersion, result -> {});
+          Committer committer = new Committer(job);
+          CheckRunner.enableChecks(job, committer, new TableQuery(table.getEnvironment()), null);
+          return committer.commitJob(
+              baseVersion == null ? job.getPlan().baseVersion() : baseVersion, result -> {});
         });
   }
 

@@ -12,6 +12,7 @@ record Violation(Promise promise, String description) {
     P6,
     CATALOG_FRESHNESS,
     RETENTION,
+    CHECKS,
     COMPLETION,
     RECLAMATION,
     DOCUMENTED_ERRORS
