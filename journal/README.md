@@ -60,6 +60,7 @@ Each entry records one design decision or check, with its options, measurements 
 |---|---|
 | [scheduling](scheduling.md) | Each worker has a WebSocket to every coordinator, and prefetches batches according to the measured latency. |
 | [sharing](sharing.md) | Jobs get max-min fair shares of slots, with preemption after 10 s, so an endless job cannot block the others. |
+| [fixed-cost](fixed-cost.md) | Assignments carry the records that the coordinator has just written. A job still costs about 135 ms, and a further stage about 40 ms. |
 | [speculation](speculation.md) | Stragglers are judged by their time per byte within a stage. In simulation, duplicates on a saturated store fell from 7.7% to 0. |
 | [coordinator-failover](coordinator-failover.md) | A standby takes over after ten reads of an unchanged lease, which needs no synchronized clock. |
 | [engine-processes](engine-processes.md) | SQL runs in child processes, so a crash of DuckDB ends no node. The cost was within the noise. |
