@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** The one schema under which all Parquet files of an input are read. */
 final class MergedSchema {
+  /** Not the NULL type, whose expressions DuckDB folds, so that the column would seem unread. */
+  private static final SqlType UNREADABLE_TYPE = SqlType.VARCHAR;
+
   private final Map<String, Column> columns = new LinkedHashMap<>();
 
   /** Why a column cannot be read, by its name. It matters only to a query that reads the column. */
@@ -51,7 +54,9 @@ final class MergedSchema {
       Optional<String> problem = stored.node().findProblem();
       if (problem.isPresent()) {
         problems.put(name, "in " + stored.file() + " " + problem.get());
-        return SqlType.NULL;
+        return stored.node().kind() == SqlType.Kind.DECIMAL
+            ? SqlType.of(SqlType.Kind.DOUBLE)
+            : UNREADABLE_TYPE;
       }
     }
     // A timestamp without a stated kind is an instant if the other files have instants.
@@ -71,7 +76,11 @@ final class MergedSchema {
         }
       }
     }
-    return group.get(0).node().getType(SqlType.TIMESTAMP);
+    return group.stream()
+        .map(stored -> stored.node().getType(SqlType.TIMESTAMP))
+        .filter(type -> !type.containsType(SqlType.NULL::equals))
+        .findFirst()
+        .orElse(UNREADABLE_TYPE);
   }
 
   /** Returns the common type, or records the first conflict in {@link #problems}. */

@@ -13,12 +13,15 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.parquet.ParquetFooter;
+import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,6 +36,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -400,7 +404,10 @@ class ParquetInputTest extends InputTestBase {
     // In the footer, the logical type's union has the field id 14 (UUID); 9 is unassigned.
     String content = HexFormat.of().formatHex(Files.readAllBytes(path));
     Files.write(path, HexFormat.of().parseHex(content.replace("6cec0000", "6c9c0000")));
-    assertInvalid(() -> fixture.readRows("in.parquet"), "'future'", "unknown");
+    assertInvalid(
+        () -> explainQuery("in.parquet", "SELECT future || 'a' AS text FROM t"),
+        "'future'",
+        "unknown");
     assertThat(
             fixture.readRows(
                 fixture.openInput("in.parquet").pinInput(List.of()),
@@ -414,6 +421,10 @@ class ParquetInputTest extends InputTestBase {
     fixture.writeParquet("in/1.parquet", "SELECT 1 AS id, 1 AS charge, {a: 1} AS s");
     fixture.writeParquet("in/2.parquet", "SELECT 1 AS ID, 1 AS amount, {a: 1, b: 2} AS s");
     fixture.writeParquet("in/id=3/3.parquet", "SELECT 1 AS amount, {a: 1} AS s");
+    assertThat(explainQuery("in", "SELECT id, charge FROM t").warnings())
+        .singleElement()
+        .asString()
+        .contains("'charge'", "1 of 3 files");
     assertThat(fixture.openInput("in").checkColumns(Set.of("id", "amount", "s")))
         .containsExactly(
             new PartialColumn("t", "s.b", 1, 3), new PartialColumn("t", "amount", 2, 3));
@@ -466,5 +477,13 @@ class ParquetInputTest extends InputTestBase {
     writeEditedPage(
         "FROM range(100)", (header, column) -> header.getData_page_header().setNum_values(50));
     assertInvalid(() -> fixture.readRows("in.parquet"), "in.parquet", "50 values");
+  }
+
+  private QueryExplanation explainQuery(String inputPath, String sql) {
+    Location root = Location.of(fixture.root);
+    return new QueryPlanner(fixture.environment)
+        .explainQuery(
+            QueryRequest.of(
+                "job", root.resolve("table"), sql, Map.of("t", List.of(root.resolve(inputPath)))));
   }
 }
