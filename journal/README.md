@@ -48,7 +48,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [parquet-semantics](parquet-semantics.md) | Types follow the footer metadata of Spark, Arrow and pandas. DuckDB's `DESCRIBE` had lost time zones and calendars. |
 | [csv-inputs](csv-inputs.md) | CSV is parsed once with a fixed dialect, and ambiguous files are refused, because DuckDB's sniffer misread small files. |
 | [delete-files](delete-files.md) | Iceberg delete files become one bitmap for each data file. With 1% of rows deleted by position, jobs took 7 to 16% longer. |
-| [pruning](pruning.md) | Monotonic functions are inverted into intervals, and large inputs use file bounds: 250,000 files were planned in 1.9 to 5.5 s. |
+| [pruning](pruning.md) | Monotonic functions are inverted into intervals, and large inputs use file bounds: 250,000 files were planned in 0.8 to 3.9 s by a warm process. |
+| [reader-choice](reader-choice.md) | The scan function is chosen by the estimated fraction of rows that pass. zstd is about 70% of its time. |
 | [planning-time](planning-time.md) | Parallel listings and footer reads cut the planning of 250,000 listed files from about 25 s to 8 s on one machine. |
 | [parquet-encoder](parquet-encoder.md) | A Java encoder reads DuckDB's vectors: about 1.1 CPU s for a batch, against 1.5 s with `COPY`. |
 | [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |

@@ -22,5 +22,9 @@ Dividing by key ranges read every footer. Above 2,048 files it now uses the boun
 footers that pinning already read. A boundary file is read twice, so a range has at least six files.
 
 `bin/benchmark dry-run`, 20 ms for each request: seven nightly queries that use key ranges took 9 to 19 s over 25,000 files with
-footers, and 1.9 to 5.5 s over 250,000 files with file bounds. The largest remaining cost is Iceberg's decoding of manifests: once for the file
-list, once for each filter and once for each key.
+footers, and 1.9 to 5.5 s over 250,000 files with file bounds.
+
+The largest remaining cost was Iceberg's decoding of manifest statistics, once for each filter and once for each key. A filter's pass now
+also records the bounds of integer columns, and half as many threads decode as there are cores, which leaves room for the JIT compiler.
+The two changes were timed only together, on an idle 8-core VM. The first plan of `undelivered_shipments` in a JVM fell from 12.0 to 6.4 s.
+Later plans of all 13 queries take 0.8 to 3.9 s, against 0.8 to 4.0 s.
