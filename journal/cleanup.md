@@ -28,3 +28,12 @@ the job's state, which would then report an unknown outcome. Uploads below `_sta
 `bin/benchmark recovery`: 250,000 batches, 10,000 replays, 20 ms a request, 6 cores. The cleanup of the job took 2.39, 2.43 and 1.17 s,
 and about 2,055 requests; it lists the 256 hash prefixes in parallel. An earlier run of the same cleanup code took 5.79 s. The simulated
 store does not throttle deletes, as S3 does.
+
+## Large tables
+
+Three changes follow from counted requests and bytes; none was timed.
+
+- A listing that ends inside a hash prefix continues with the remaining hash prefixes in parallel, without delimiters.
+- References are kept by job. Above 8 million hashes, a job's manifests are read again when it is collected.
+- A job that is clean a day after its deadline gets a record of its references, and is listed again only when they change. A record
+  right after the first cleanup would hide a zombie's later files.

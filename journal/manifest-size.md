@@ -31,3 +31,12 @@ full scan sent 1,005 and took 2.24 s. Sorting across ranges would prune better, 
 Iceberg's default is gzip level 9. Level 1 made the manifests of 10,000 files 10% larger (3.23 MB against 2.94 MB). The CPU time of a
 partitioned job of 50,000 batches fell from 34.2 and 32.3 s to 29.3 and 30.1 s, measured together with the early encoding of
 [fast-commit.md](fast-commit.md). Level 1 is used, because encoding is serial within a range and partly on the commit path.
+
+## Merging
+
+After 2,000 appends, metadata took 1.5 GB and pyiceberg planned in 3 s. A commit now merges a run of manifests of fewer than 250 files
+once there are eight: 12 manifests, and 217 ms against 179 ms for the same files from one job. Only adjacent manifests merge, because their
+order is the table's input order. Iceberg's own policy, bins of 8 MB, would rewrite thousands of entries inside a small commit; it was not built.
+
+Most of the 1.5 GB was metadata files, not manifests. A job's cleanup now deletes those that left the log of 100, and finds them
+through the pointer records, without a listing. Both changes together leave 188 MB; they were not measured separately.

@@ -36,3 +36,6 @@ and a commit repeats the check for referenced files, because a state can be rest
 
 `TableDamageTest` truncates, flips, deletes and restores every object of a small table. The fsync test reads the JDK's `jdk.FileForce`
 events, so it needs no hook in the store and fails if a real call is removed.
+
+Merging manifests exposed one more path: copying a damaged entry from a manifest without a checksum into one with a checksum makes cleanup
+trust it. A commit therefore checks that those files exist.

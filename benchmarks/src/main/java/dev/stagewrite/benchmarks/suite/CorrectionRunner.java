@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.maintenance.TableDropper;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
@@ -177,6 +178,7 @@ public final class CorrectionRunner {
   private void reportRun(String label, double wallSeconds, String details, TableMetadata metadata)
       throws IOException {
     ResultChecker.Output output = checker.checkAndDeleteFiles(metadata);
+    new TableDropper(Table.at(environment, Location.parse(metadata.location()))).dropTable(false);
     System.out.printf(
         "%s %s: %.2f s, %s, %s files replaced; the table has %d rows in %d files of %d MB%n",
         scenario,
