@@ -1,4 +1,4 @@
-/** Cleanup, expiry, rollback and tags. */
+/** Cleanup, expiry, rollback and tags, and repairing, copying and dropping a table. */
 @NullMarked
 package dev.stagewrite.core.maintenance;
 

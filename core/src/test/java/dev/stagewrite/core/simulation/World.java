@@ -4,7 +4,6 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RetryPolicy;
-import dev.stagewrite.core.storage.RetryingObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.InMemoryObjectStore;

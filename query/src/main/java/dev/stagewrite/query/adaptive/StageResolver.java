@@ -3,7 +3,6 @@ package dev.stagewrite.query.adaptive;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageRecord;
 import dev.stagewrite.query.correction.CorrectionResolver;
 import dev.stagewrite.query.exchange.ExchangeIndex;
@@ -19,8 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -86,23 +83,6 @@ public final class StageResolver {
             stageIndex,
             corrections.decideStage(stageIndex).orElseGet(() -> decideStage(stageIndex)))
         .batchCount();
-  }
-
-  /**
-   * Returns the input size of a batch that reads an exchange, if a known stage record describes it.
-   */
-  public OptionalLong findInputSizeBytes(int batchIndex) {
-    int stageIndex = job.getPlan().getStageIndex(batchIndex);
-    Stage stage = job.getPlan().stages().get(stageIndex);
-    OptionalInt batchCount = job.getKnownBatchCount(stageIndex);
-    if (batchCount.isEmpty()) {
-      return OptionalLong.empty();
-    }
-    List<BatchDescription> batches = stages.readDecision(stageIndex).exchangeBatches();
-    int offset = batchIndex - stage.firstBatchIndex() - (batchCount.getAsInt() - batches.size());
-    return offset < 0 || offset >= batches.size()
-        ? OptionalLong.empty()
-        : OptionalLong.of(batches.get(offset).sumSizeBytes());
   }
 
   /** Names the files or exchange partitions of a batch. It may read the plan. */

@@ -101,10 +101,6 @@ public final class PlanJson {
         .toList();
   }
 
-  public static List<JsonNode> listElements(JsonNode array) {
-    return array.valueStream().toList();
-  }
-
   /** Returns all objects in a tree, the root included. */
   public static List<JsonNode> listObjects(JsonNode root) {
     List<JsonNode> objects = new ArrayList<>();

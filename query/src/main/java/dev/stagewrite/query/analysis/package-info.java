@@ -1,4 +1,4 @@
-/** Proves from DuckDB's bound plan how a query may be split. */
+/** Parses and binds a query, and refuses SQL that reads anything but its inputs. */
 @NullMarked
 package dev.stagewrite.query.analysis;
 

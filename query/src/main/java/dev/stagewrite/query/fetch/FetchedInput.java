@@ -149,14 +149,6 @@ public final class FetchedInput implements AutoCloseable {
     engine.execute(Sql.formatView(input.name(), getSelectSql()));
   }
 
-  /** Attaches the view under the input's name and under {@code alias}. */
-  public void attachView(Engine engine, String alias) {
-    attachView(engine);
-    if (!alias.equalsIgnoreCase(input.name())) {
-      engine.execute(Sql.formatView(alias, "FROM " + Sql.quoteIdentifier(input.name())));
-    }
-  }
-
   /** Returns whether a query failed because it read a column that was not fetched. */
   public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
     return String.valueOf(failure.getMessage())

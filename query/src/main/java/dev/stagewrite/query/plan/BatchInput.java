@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the split input that one batch reads. A reducer has no files.
+ * The part of a SPLIT scan that one batch reads.
  *
  * @param keyRange the keys that belong to the batch, if its files also hold keys of other batches
  */

@@ -3,6 +3,7 @@ package dev.stagewrite.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.predicate.InputFilter;
@@ -46,6 +47,18 @@ record QueryPlanV1(
     List<String> checks) {
   /** The assumed input size of a reducer, for which the plan has no estimate. */
   private static final long REDUCER_INPUT_BYTES = 160_000_000;
+
+  /**
+   * The job's only exchange. Map batches have the lowest indexes, and the reducer of bucket b has
+   * the index mapCount + b.
+   *
+   * @param keyColumns the columns whose hash chooses a row's bucket
+   * @param columns the columns that are carried, key columns included
+   * @param engineVersion the DuckDB version that every map batch must use, because another may hash
+   *     differently
+   */
+  record Exchange(
+      List<String> keyColumns, List<Column> columns, int bucketCount, String engineVersion) {}
 
   /** Returns the columns of {@code input} that the query needs. */
   private Set<String> getColumnsRead(PinnedInput input) {

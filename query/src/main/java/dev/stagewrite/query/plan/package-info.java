@@ -1,4 +1,4 @@
-/** Turns a request into a stored plan of batches. */
+/** The stored records of a query job: its stages, their sources and sinks, and its batches. */
 @NullMarked
 package dev.stagewrite.query.plan;
 

@@ -72,10 +72,6 @@ final class ColumnReader implements AutoCloseable {
     levels = new int[ids.length];
   }
 
-  ScanColumn getColumn() {
-    return column;
-  }
-
   boolean hasFilters() {
     return !filter.isEmpty();
   }

@@ -172,11 +172,6 @@ public final class SqlType {
     return children;
   }
 
-  /** Returns the type of the child at {@code index} of {@link #getChildren}. */
-  public SqlType getChildType(int index) {
-    return children.get(index).type();
-  }
-
   /** Returns the type of the child that has {@code name}, ignoring case. */
   public Optional<SqlType> findChildType(String name) {
     return children.stream()

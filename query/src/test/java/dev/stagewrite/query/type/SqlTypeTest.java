@@ -40,8 +40,9 @@ class SqlTypeTest {
   void exposesParametersAndChildren() {
     SqlType type = SqlType.parse("STRUCT(\"a \"\"b\" DECIMAL(7,2)[3], c GEOMETRY('x'))");
     assertThat(type.getChildren()).extracting(SqlType.Field::name).containsExactly("a \"b", "c");
-    assertThat(type.getChildType(0)).isEqualTo(SqlType.ofArray(SqlType.ofDecimal(7, 2), 3));
-    assertThat(type.getChildType(1).getKind()).isEqualTo(Kind.OTHER);
+    assertThat(type.getChildren().get(0).type())
+        .isEqualTo(SqlType.ofArray(SqlType.ofDecimal(7, 2), 3));
+    assertThat(type.getChildren().get(1).type().getKind()).isEqualTo(Kind.OTHER);
     assertThat(type.containsType(child -> child.getKind() == Kind.DECIMAL)).isTrue();
   }
 }

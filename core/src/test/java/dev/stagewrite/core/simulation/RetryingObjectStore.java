@@ -1,14 +1,18 @@
-package dev.stagewrite.core.storage;
+package dev.stagewrite.core.simulation;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.RetryPolicy;
 import java.util.function.Function;
 
 /** Resends requests that fail with {@link ErrorCode#STORE_UNAVAILABLE}. */
-public final class RetryingObjectStore extends InterceptingObjectStore {
+final class RetryingObjectStore extends InterceptingObjectStore {
   private final ObjectStore delegate;
   private final RetryPolicy policy;
 
-  public RetryingObjectStore(ObjectStore delegate, RetryPolicy policy) {
+  RetryingObjectStore(ObjectStore delegate, RetryPolicy policy) {
     this.delegate = delegate;
     this.policy = policy;
   }
