@@ -26,7 +26,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,14 +42,6 @@ public final class Committer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
   private static final int REPORTED_INTERVAL_LIMIT = 20;
 
-  /**
-   * Batches that {@link #recoverStartedRanges} reads of each range to see whether it has started.
-   */
-  private static final int SAMPLE_COUNT = 4;
-
-  /** The number of missing batches that is cheap to read whole. */
-  private static final int FULL_READ_LIMIT = 4096;
-
   /** With this few batches missing, the prepared base is kept fresh. */
   private static final int REFRESH_MISSING_COUNT = 1000;
 
@@ -60,7 +51,7 @@ public final class Committer {
   private final Table table;
   private final JobStateMachine stateMachine;
   private final FragmentCollector collector;
-  private final StagingReader reader;
+  private final ProgressRecovery recovery;
   private final IntFunction<@Nullable String> generationOfIndex;
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
@@ -82,7 +73,7 @@ public final class Committer {
     this.table = job.getTable();
     this.stateMachine = job.getStateMachine();
     this.collector = new FragmentCollector(job);
-    this.reader = new StagingReader(job);
+    this.recovery = new ProgressRecovery(job, collector, generationOfIndex);
     this.generationOfIndex = generationOfIndex;
   }
 
@@ -140,8 +131,7 @@ public final class Committer {
 
   /** Reads all that is staged: range records first, then the other records by key. */
   public void recoverProgress() {
-    recoverRanges();
-    recoverFragments(getMissingIndexes());
+    recovery.recoverProgress();
   }
 
   /**
@@ -150,33 +140,7 @@ public final class Committer {
    * batch in {@link #getMissingIndexes}.
    */
   public void recoverStartedRanges() {
-    recoverRanges();
-    BitSet indexes = getMissingIndexes();
-    if (indexes.cardinality() > FULL_READ_LIMIT) {
-      int sampleStride = job.getPlan().rangeSize() / (SAMPLE_COUNT * SAMPLE_COUNT);
-      List<BatchRange> ranges = collector.getUnfinishedRanges();
-      BitSet samples = new BitSet();
-      for (BatchRange range : ranges) {
-        IntStream.range(0, SAMPLE_COUNT)
-            .forEach(
-                sample -> samples.set(range.firstBatchIndex() + sample * sample * sampleStride));
-      }
-      samples.and(indexes);
-      recoverFragments(samples);
-      BitSet missingIndexes = getMissingIndexes();
-      samples.andNot(missingIndexes);
-      indexes.clear();
-      // The following range is read as well, because it may have started with other batches than
-      // the sampled ones.
-      ranges.stream()
-          .filter(range -> !samples.get(range.firstBatchIndex(), range.endBatchIndex()).isEmpty())
-          .forEach(
-              range ->
-                  indexes.set(
-                      range.firstBatchIndex(), range.endBatchIndex() + range.countBatches()));
-      indexes.and(missingIndexes);
-    }
-    recoverFragments(indexes);
+    recovery.recoverStartedRanges();
   }
 
   /** Returns the totals of the records that this committer has. It sends no request. */
@@ -190,7 +154,7 @@ public final class Committer {
    * @throws StagewriteException FRAGMENTS_MISSING unless every batch is staged
    */
   public List<PublishableFile> listStagedFiles() {
-    List<RangeRecord> ranges = recoverAllRanges();
+    List<RangeRecord> ranges = recovery.recoverAllRanges();
     StagingReader.getSmallRequestParallelism(job)
         .forEach(collector.getPendingRequests(), Runnable::run);
     return table
@@ -245,7 +209,7 @@ public final class Committer {
 
   /** Writes the version that a commit on the current one would publish. It ignores conflicts. */
   public VersionChecker.Proposal proposeVersion() {
-    List<RangeRecord> ranges = recoverAllRanges();
+    List<RangeRecord> ranges = recovery.recoverAllRanges();
     CommitBase base =
         table.callWithHead(
             head -> CommitBase.read(job, stateMachine.readState(), head.orElse(null)));
@@ -328,7 +292,7 @@ public final class Committer {
       }
       VersionBuilder.Candidate candidate;
       try {
-        List<RangeRecord> ranges = recoverAllRanges();
+        List<RangeRecord> ranges = recovery.recoverAllRanges();
         candidate =
             prepared != null
                 ? writeCandidate(ranges, prepared, baseVersion, timer)
@@ -341,8 +305,7 @@ public final class Committer {
                             timer));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
-        // its commit looks like a
-        // conflict, and the cleanup after it looks like missing records.
+        // its commit looks like a conflict, and the cleanup after it looks like missing records.
         if (prepared == null
             && callWithUnknownOutcome(stateMachine::readState).etag().equals(observation.etag())) {
           throw e;
@@ -411,49 +374,6 @@ public final class Committer {
             (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
     requests.addAll(collector.getPendingRequests());
     return requests;
-  }
-
-  private void collectFragment(Fragment fragment) {
-    registerFragment(fragment);
-    collector.checkFiles(fragment);
-  }
-
-  private void recoverRanges() {
-    reader.readStageRecords();
-    if (job.getPlan().isDeterministic()) {
-      reader.readRanges(collector.getUnfinishedRanges(), collector::adoptRange);
-      collector.checkAdoptedFiles();
-    }
-  }
-
-  private void recoverFragments(BitSet indexes) {
-    reader.readFragments(indexes, generationOfIndex, this::collectFragment);
-  }
-
-  private List<RangeRecord> recoverAllRanges() {
-    if (!isComplete()) {
-      recoverProgress();
-    }
-    // Read first: a stage that is decided between these two calls adds missing batches.
-    BitSet undecidedStages = collector.getUndecidedStages();
-    BitSet missingIndexes = getMissingIndexes();
-    if (!missingIndexes.isEmpty()) {
-      throw StagewriteException.of(
-          ErrorCode.FRAGMENTS_MISSING,
-          "Commit of job '%s' refused: %d of %d batches are not staged: %s",
-          job.getId(),
-          missingIndexes.cardinality(),
-          missingIndexes.cardinality() + getStagedTotals().batchCount(),
-          formatIndexes(missingIndexes));
-    }
-    if (!undecidedStages.isEmpty()) {
-      throw StagewriteException.of(
-          ErrorCode.FRAGMENTS_MISSING,
-          "Commit of job '%s' refused: the batches of these stages are not decided yet: %s",
-          job.getId(),
-          formatIndexes(undecidedStages));
-    }
-    return collector.getRecords();
   }
 
   /** Returns once the store has acknowledged every file that the candidate references. */
