@@ -294,7 +294,11 @@ public final class QueryTranslator {
     }
     Relation left = translateTable(join.path("left"), scope);
     JsonNode rightTable = join.path("right");
-    if (kind.equals("CROSS") && !rightTable.path("function").findValues("column_names").isEmpty()) {
+    JsonNode function = rightTable.path("function");
+    // The named parameters of an input's reader are parsed as column references too.
+    if (kind.equals("CROSS")
+        && !function.findValues("column_names").isEmpty()
+        && findSource(rightTable).isEmpty()) {
       List<String> columns = createColumns(rightTable.path("column_name_alias").size());
       Operator lateral =
           new Lateral(

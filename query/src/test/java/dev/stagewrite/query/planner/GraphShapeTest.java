@@ -82,6 +82,8 @@ class GraphShapeTest {
         "SELECT v, w FROM e JOIN r ON v + w > 3",
         "SELECT v, (SELECT sum(w) FROM r WHERE r.k < e.k) FROM e WHERE NOT EXISTS (FROM r WHERE w = v)",
         "SELECT unnest(l) FROM e",
+        "SELECT v + range FROM e, range(100000)",
+        "SELECT v, w FROM e, r",
         "SELECT v FROM e WHERE x < 'inf'::DOUBLE AND x > DOUBLE '-inf' AND x <> DOUBLE 'nan' AND x < 1e999 AND day < DATE 'infinity' AND t > TIMESTAMPTZ '-infinity'",
         "SELECT list_reduce(l, lambda a, b: a + b + v, 0), [y + k FOR y IN l IF y > v], TRY(s::INTEGER), COLUMNS('^[kv]$') + 1 FROM e",
         "SELECT v, key FROM e, json_each(s)",
