@@ -33,6 +33,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [exchange-copies](exchange-copies.md) | Exchange data can have three copies in the store, one, or stay on workers. Each mode gave the right rows after nodes were killed. |
 | [first-rank](first-rank.md) | A first pass in the scan halved the CPU time of a deduplication, but only if a key's rows shared a file. The next entry replaced it. |
 | [deduplication](deduplication.md) | Ranking only keys and row numbers took 1.3 CPU s on wide rows, against 3.8 s for DuckDB's plan. |
+| [global-windows](global-windows.md) | Ranks and running totals without `PARTITION BY` run in sampled ranges, at four times the CPU of one batch. |
 | [utc-functions](utc-functions.md) | Calendar functions bypass ICU in UTC jobs, which about halved the time of two nightly queries. |
 | [engine-guards](engine-guards.md) | Rewrites of the syntax tree avoid DuckDB's wrong results, many of them found by running its later tests. |
 | [engine-limits](engine-limits.md) | The spill limit must be a `SET` statement, and cancellation must repeat the native interrupt. |

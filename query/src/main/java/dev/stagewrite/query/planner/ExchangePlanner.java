@@ -132,15 +132,18 @@ final class ExchangePlanner {
 
   /** Refuses what is certainly too large. The job measures the rest before it runs the stage. */
   private void checkSingleBatchSize(Subplan subplan, String operatorName) {
-    if (!fitsOneBatch(subplan)
-        && subplan.estimateOutputBytes() > (double) settings.singleBatchLimitBytes()
-        && hasAllInputRows(subplan)) {
+    if (!fitsOneBatch(subplan) && exceedsSingleBatchLimit(subplan) && hasAllInputRows(subplan)) {
       throw StagewriteException.ofInvalidInput(
           "The query has %s, whose input one batch must read whole. That is about %s, and the limit is %s. Filter or aggregate those rows first, or give the operator a key",
           operatorName,
           ByteSizes.formatSize((long) subplan.estimateOutputBytes()),
           ByteSizes.formatSize(settings.singleBatchLimitBytes()));
     }
+  }
+
+  /** Returns whether the estimated result of {@code subplan} is more than one batch may read. */
+  boolean exceedsSingleBatchLimit(Subplan subplan) {
+    return subplan.estimateOutputBytes() > (double) settings.singleBatchLimitBytes();
   }
 
   private static boolean hasAllInputRows(Subplan subplan) {

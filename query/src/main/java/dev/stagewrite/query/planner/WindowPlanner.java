@@ -93,8 +93,23 @@ final class WindowPlanner {
             .allMatch(call -> Window.isPartitionAggregate(call.getTree()))) {
       return distributor.apply(rewriteAsJoin(window));
     }
+    if (keys.isEmpty() && needsRanges(window, input)) {
+      return distributor.apply(
+          GlobalWindowRewriter.rewriteWindow(
+              factory, window, input.estimate().rowCount(), exchanges.countBatches(input)));
+    }
     return addWindow(
         window, exchanges.groupRows(input, keys, "a window without PARTITION BY"), rankLimit);
+  }
+
+  private boolean needsRanges(Window window, Subplan input) {
+    return (input.estimate().rowCount() > LARGE_PARTITION_ROW_COUNT
+            || exchanges.exceedsSingleBatchLimit(input))
+        && window.calls().values().stream()
+            .allMatch(
+                call ->
+                    GlobalWindowRewriter.isDivisible(call)
+                        || Window.isPartitionAggregate(call.getTree()));
   }
 
   private Subplan addWindow(Window window, Subplan grouped, OptionalLong rankLimit) {
@@ -182,55 +197,36 @@ final class WindowPlanner {
   /** Joins each row to the aggregates of its partition. */
   private Operator rewriteAsJoin(Window window) {
     SharedQuery rows = new SharedQuery(factory.createName("shared"), window.input(), false);
-    Map<String, String> ownColumns = new LinkedHashMap<>();
-    Map<String, String> copiedColumns = new LinkedHashMap<>();
     Map<String, String> newNames = new HashMap<>();
-    for (String column : window.input().listColumns()) {
-      String newName = factory.createColumn();
-      ownColumns.put(column, column);
-      copiedColumns.put(newName, column);
-      newNames.put(column, newName);
-    }
+    Operator copy = SharedReference.ofNewColumns(rows, factory, newNames);
     Map<String, AggregateCall> calls = new LinkedHashMap<>();
     window
         .calls()
         .forEach(
-            (column, call) -> {
-              JsonNode tree = SyntaxTrees.renameColumns(call.getTree(), newNames);
-              calls.put(
-                  column,
-                  new AggregateCall(
-                      SyntaxTrees.getFunctionName(tree),
-                      SyntaxTrees.listArguments(tree).stream()
-                          .map(factory::createExpression)
-                          .toList(),
-                      tree.path("distinct").asBoolean(),
-                      List.of(),
-                      tree.hasNonNull("filter_expr")
-                          ? factory.createExpression(tree.path("filter_expr"))
-                          : null,
-                      false));
-            });
+            (column, call) ->
+                calls.put(
+                    column,
+                    toAggregateCall(factory, SyntaxTrees.renameColumns(call.getTree(), newNames))));
     List<JoinKey> keys =
         window.keys().stream()
             .map(key -> new JoinKey(key, JoinKey.NOT_DISTINCT, requireNonNull(newNames.get(key))))
             .toList();
     Aggregate totals =
-        new Aggregate(
-            new SharedReference(rows, copiedColumns),
-            keys.stream().map(JoinKey::rightColumn).toList(),
-            calls,
-            List.of());
+        new Aggregate(copy, keys.stream().map(JoinKey::rightColumn).toList(), calls, List.of());
     return ColumnPruner.pruneColumns(
-        new Join(
-            JoinType.INNER,
-            false,
-            new SharedReference(rows, ownColumns),
-            totals,
-            keys,
-            List.of(),
-            null),
+        new Join(JoinType.INNER, false, SharedReference.of(rows), totals, keys, List.of(), null),
         window.listColumns());
+  }
+
+  /** Returns the aggregate of a window call, without its frame. */
+  static AggregateCall toAggregateCall(ExpressionFactory factory, JsonNode tree) {
+    return new AggregateCall(
+        SyntaxTrees.getFunctionName(tree),
+        SyntaxTrees.listArguments(tree).stream().map(factory::createExpression).toList(),
+        tree.path("distinct").asBoolean(),
+        List.of(),
+        tree.hasNonNull("filter_expr") ? factory.createExpression(tree.path("filter_expr")) : null,
+        false);
   }
 
   /** Returns {@code sort}, which has a limit or an offset, over {@code input}. */

@@ -2,6 +2,7 @@ package dev.stagewrite.query.relation;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,23 @@ import java.util.function.UnaryOperator;
  */
 public record SharedReference(SharedQuery query, Map<String, String> sourceColumns)
     implements Operator {
+  /** Returns a reference to all columns of {@code query}, under their own names. */
+  public static SharedReference of(SharedQuery query) {
+    Map<String, String> sourceColumns = new LinkedHashMap<>();
+    query.definition().listColumns().forEach(column -> sourceColumns.put(column, column));
+    return new SharedReference(query, sourceColumns);
+  }
+
+  /** As {@link #of}, but each column gets a new name, which is added to {@code newNames}. */
+  public static SharedReference ofNewColumns(
+      SharedQuery query, ExpressionFactory factory, Map<String, String> newNames) {
+    Map<String, String> sourceColumns = new LinkedHashMap<>();
+    for (String column : query.definition().listColumns()) {
+      sourceColumns.put(newNames.computeIfAbsent(column, unused -> factory.createColumn()), column);
+    }
+    return new SharedReference(query, sourceColumns);
+  }
+
   @Override
   public List<String> listColumns() {
     return List.copyOf(sourceColumns.keySet());
