@@ -82,7 +82,9 @@ final class JobCleaner {
     Runnable stalenessWait =
         () ->
             tasks.scheduleOnce(
-                environment.store().getListingStaleness(key.table()),
+                environment
+                    .store()
+                    .getListingStaleness(Table.at(environment, key.table()).getLayout().root()),
                 () -> threads.execute(() -> retries.runStep(cleanup)));
     tasks.scheduleOnce(CLEANUP_DELAY, () -> retries.runStep(stalenessWait));
   }

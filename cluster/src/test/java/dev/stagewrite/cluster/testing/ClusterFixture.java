@@ -15,6 +15,7 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
@@ -59,7 +60,7 @@ public final class ClusterFixture implements AutoCloseable {
   public static final int ROWS_PER_FILE = 10;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private final Path directory;
-  private final Environment environment = Environment.of(new LocalObjectStore());
+  private Environment environment = Environment.of(new LocalObjectStore());
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final List<URI> endpoints = new ArrayList<>();
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
@@ -105,6 +106,10 @@ public final class ClusterFixture implements AutoCloseable {
 
   public void enableTls(Path certificate, Path privateKey) {
     serverSettings = new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, certificate, privateKey);
+  }
+
+  public void useCatalogs(Catalogs catalogs) {
+    environment = Environment.fromVariables(Map.of()).withCatalogs(catalogs);
   }
 
   public void usePlanningProcess(CallableProcess.Limits limits) {
@@ -287,14 +292,15 @@ public final class ClusterFixture implements AutoCloseable {
 
   public Environment createEnvironment(RequestHook hook) {
     return Environment.of(
-        new InterceptingObjectStore() {
-          @Override
-          protected <T> T intercept(
-              Operation operation, Location location, Function<ObjectStore, T> request) {
-            hook.beforeRequest(operation, location);
-            return request.apply(environment.store());
-          }
-        });
+            new InterceptingObjectStore() {
+              @Override
+              protected <T> T intercept(
+                  Operation operation, Location location, Function<ObjectStore, T> request) {
+                hook.beforeRequest(operation, location);
+                return request.apply(environment.store());
+              }
+            })
+        .withCatalogs(environment.catalogs());
   }
 
   @Override
