@@ -20,8 +20,13 @@ public final class Digests {
 
   /** Returns the CRC32C of {@code content} from {@code offset}, as eight hexadecimal digits. */
   public static String formatCrc32c(byte[] content, int offset) {
+    return HexFormat.of().toHexDigits(computeCrc32c(content, offset, content.length - offset));
+  }
+
+  /** Returns the CRC32C of {@code length} bytes of {@code content} from {@code offset}. */
+  public static int computeCrc32c(byte[] content, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(content, offset, content.length - offset);
-    return HexFormat.of().toHexDigits((int) checksum.getValue());
+    checksum.update(content, offset, length);
+    return (int) checksum.getValue();
   }
 }

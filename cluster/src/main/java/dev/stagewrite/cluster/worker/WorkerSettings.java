@@ -1,8 +1,7 @@
 package dev.stagewrite.cluster.worker;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.stagewrite.core.StagewriteException;
-import java.lang.management.ManagementFactory;
+import dev.stagewrite.query.engine.MemoryBudget;
 import java.nio.file.Path;
 
 /**
@@ -32,12 +31,10 @@ public record WorkerSettings(String name, int slotCount, Path scratchRoot, long 
 
   /** Returns settings whose slots share half of the machine's or the container's memory. */
   public static WorkerSettings of(String name, int slotCount, Path scratchRoot) {
-    long memoryBytes =
-        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
     return new WorkerSettings(
         name,
         slotCount,
         scratchRoot,
-        Math.max(MINIMUM_SLOT_MEMORY_BYTES, memoryBytes / 2 / Math.max(1, slotCount)));
+        Math.max(MINIMUM_SLOT_MEMORY_BYTES, MemoryBudget.ENGINE_BYTES / Math.max(1, slotCount)));
   }
 }

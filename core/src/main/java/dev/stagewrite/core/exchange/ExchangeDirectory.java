@@ -3,6 +3,7 @@ package dev.stagewrite.core.exchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -13,10 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -49,13 +47,7 @@ public record ExchangeDirectory(Path root) {
   }
 
   private static String computeHash(String text) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)), 0, HASH_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return Digests.computeSha256(text.getBytes(UTF_8)).substring(0, 2 * HASH_BYTES);
   }
 
   /** Returns the file of a URL's path, or empty if the path can name no object. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.stagewrite.core.StagewriteException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -127,6 +128,16 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
   /** Returns the text after the last slash. */
   public String getName() {
     return uri.substring(uri.lastIndexOf('/') + 1);
+  }
+
+  /** Returns the prefixes of this location, innermost first, without a file system's root. */
+  public List<Location> listAncestors() {
+    List<Location> ancestors = new ArrayList<>();
+    int rootEnd = uri.indexOf("://") + 3;
+    for (int end = uri.lastIndexOf('/'); end > rootEnd; end = uri.lastIndexOf('/', end - 1)) {
+      ancestors.add(new Location(uri.substring(0, end)));
+    }
+    return ancestors;
   }
 
   @Override

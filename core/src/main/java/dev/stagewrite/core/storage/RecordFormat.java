@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -13,7 +14,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ public record RecordFormat<T>(
   public byte[] encodeRecord(T value) {
     byte[] content = Json.encodeValue(value);
     String checksum =
-        version == 1 ? "" : ",\"crc32c\":" + computeCrc32c(content, 0, content.length);
+        version == 1 ? "" : ",\"crc32c\":" + Digests.computeCrc32c(content, 0, content.length);
     byte[] header =
         ("{\"formatVersion\":" + version + checksum + ",\"value\":").getBytes(ISO_8859_1);
     return ByteBuffer.allocate(header.length + content.length + 1)
@@ -104,7 +104,8 @@ public record RecordFormat<T>(
     checkVersion(Integer.parseInt(header.group(1)), source);
     int length = content.length - header.end() - 1;
     if (content[content.length - 1] != '}'
-        || computeCrc32c(content, header.end(), length) != Long.parseLong(header.group(2))) {
+        || Digests.computeCrc32c(content, header.end(), length)
+            != Long.parseLong(header.group(2))) {
       throw new IOException("its value does not have crc32c=" + header.group(2));
     }
     return Json.STRICT_READER.forType(type).readValue(content, header.end(), length);
@@ -134,11 +135,5 @@ public record RecordFormat<T>(
           name,
           version);
     }
-  }
-
-  private static int computeCrc32c(byte[] content, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -3,7 +3,6 @@ package dev.stagewrite.core.table;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -34,14 +33,7 @@ public final class NewTableChecker {
   }
 
   private static void checkAncestors(Table table) {
-    String uri = table.getLocation().uri();
-    List<Location> ancestors = new ArrayList<>();
-    for (int end = uri.lastIndexOf('/');
-        end > uri.indexOf("://") + 3;
-        end = uri.lastIndexOf('/', end - 1)) {
-      ancestors.add(new Location(uri.substring(0, end)));
-    }
-    findTable(table, ancestors)
+    findTable(table, table.getLocation().listAncestors())
         .ifPresent(
             other -> {
               throw StagewriteException.ofInvalidInput(

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.adaptive;
 
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.plan.ExchangeSink;
@@ -33,9 +34,6 @@ record AdaptiveJoin(
     int joinStage, int probeStage, int buildStage, JoinOption option, boolean canBroadcast) {
   /** A hash table of this decoded size is built in a small part of any batch's time. */
   private static final long NEGLIGIBLE_BROADCAST_BYTES = 1_000_000;
-
-  /** What a row takes in one of DuckDB's hash tables beside its values. */
-  private static final int HASH_ENTRY_BYTES = 40;
 
   /**
    * Exchanging one stored byte takes about as long as adding this many decoded bytes to a hash
@@ -118,7 +116,7 @@ record AdaptiveJoin(
                 .count()
             == sources.size()
         && build.sumSizeBytes() <= StagePlan.WHOLE_SOURCE_LIMIT_BYTES
-        && build.decodedBytes() + HASH_ENTRY_BYTES * build.rowCount()
+        && build.decodedBytes() + Estimate.HASH_ENTRY_BYTES * build.rowCount()
             <= plan.sizing().broadcastLimitBytes()
         && build.decodedBytes()
             <= Math.max(

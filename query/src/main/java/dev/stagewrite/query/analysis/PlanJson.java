@@ -101,7 +101,7 @@ public final class PlanJson {
         .toList();
   }
 
-  /** Returns all objects in a tree, the root included. */
+  /** Returns all objects in a tree, the root included, each before its descendants. */
   public static List<JsonNode> listObjects(JsonNode root) {
     List<JsonNode> objects = new ArrayList<>();
     Deque<JsonNode> pendingNodes = new ArrayDeque<>(List.of(root));

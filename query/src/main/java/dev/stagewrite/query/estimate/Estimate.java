@@ -14,7 +14,7 @@ import java.util.Map;
 public record Estimate(
     double rowCount, double unfilteredRowCount, Map<String, ColumnEstimate> columns) {
   /** The size of a row's hash, pointers and validity in one of DuckDB's hash tables. */
-  private static final double HASH_ENTRY_BYTES = 40;
+  public static final int HASH_ENTRY_BYTES = 40;
 
   /** Returns the estimate of one column. */
   public ColumnEstimate getColumn(String name) {

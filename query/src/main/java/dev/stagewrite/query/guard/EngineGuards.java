@@ -36,11 +36,11 @@ public final class EngineGuards {
     boolean hasNanoseconds =
         inputColumns.stream()
             .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
-    SyntaxTrees trees = new SyntaxTrees(engine);
+    TreeEditor trees = new TreeEditor(engine);
     ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
     QueryGuards queryGuards = new QueryGuards(trees);
     ObjectNode query = trees.parseQuery(sql);
-    List<ObjectNode> nodes = SyntaxTrees.listNodes(query);
+    List<ObjectNode> nodes = TreeEditor.listNodes(query);
     IdentityHashMap<JsonNode, JsonNode> unnamedItems = new IdentityHashMap<>();
     nodes.stream()
         .flatMap(node -> node.path("select_list").valueStream())
@@ -67,8 +67,7 @@ public final class EngineGuards {
 
   private static boolean isNamedByText(JsonNode item) {
     return item.path("alias").asText().isEmpty()
-        && SyntaxTrees.listNodes(item).stream()
-            .noneMatch(node -> SyntaxTrees.hasType(node, "STAR"));
+        && TreeEditor.listNodes(item).stream().noneMatch(node -> TreeEditor.hasType(node, "STAR"));
   }
 
   /**

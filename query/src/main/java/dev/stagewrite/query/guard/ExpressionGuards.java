@@ -1,9 +1,9 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.SyntaxTrees.countColumns;
-import static dev.stagewrite.query.guard.SyntaxTrees.hasType;
-import static dev.stagewrite.query.guard.SyntaxTrees.isCall;
-import static dev.stagewrite.query.guard.SyntaxTrees.listArguments;
+import static dev.stagewrite.query.guard.TreeEditor.countColumns;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.isCall;
+import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,10 +17,10 @@ final class ExpressionGuards {
   private static final String SECOND_PARTS = "epoch|[mu]?s(ec(ond)?s?)?|(milli|micro)seconds?";
   private static final String DAY_AND_WEEK_PARTS = "d|days?|w|weeks?";
 
-  private final SyntaxTrees trees;
+  private final TreeEditor trees;
   private final boolean isUtc;
 
-  ExpressionGuards(SyntaxTrees trees, boolean isUtc) {
+  ExpressionGuards(TreeEditor trees, boolean isUtc) {
     this.trees = trees;
     this.isUtc = isUtc;
   }
@@ -119,7 +119,7 @@ final class ExpressionGuards {
   }
 
   private boolean replaceNode(ObjectNode node, String template, JsonNode... arguments) {
-    SyntaxTrees.replaceNode(node, trees.createExpression(template, arguments));
+    TreeEditor.replaceNode(node, trees.createExpression(template, arguments));
     return true;
   }
 }

@@ -18,10 +18,10 @@ public final class LateralValues {
    * does not bind if a column of VALUES mixes types that a list cannot.
    */
   public static String rewriteSql(Engine engine, String sql) {
-    SyntaxTrees trees = new SyntaxTrees(engine);
+    TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
-    for (ObjectNode node : SyntaxTrees.listNodes(query)) {
-      if (SyntaxTrees.hasType(node, "EXPRESSION_LIST") && SyntaxTrees.countColumns(node) > 0) {
+    for (ObjectNode node : TreeEditor.listNodes(query)) {
+      if (TreeEditor.hasType(node, "EXPRESSION_LIST") && TreeEditor.countColumns(node) > 0) {
         rewriteTable(trees, node);
       }
     }
@@ -29,7 +29,7 @@ public final class LateralValues {
   }
 
   /** Unnests one list for each column. */
-  private static void rewriteTable(SyntaxTrees trees, ObjectNode table) {
+  private static void rewriteTable(TreeEditor trees, ObjectNode table) {
     JsonNode rows = table.path("values");
     List<JsonNode> values = new ArrayList<>();
     StringJoiner template = new StringJoiner(", ", "FROM (SELECT ", ")");
@@ -42,6 +42,6 @@ public final class LateralValues {
       template.add(item.toString());
     }
     ObjectNode query = trees.createQuery(template.toString(), values.toArray(JsonNode[]::new));
-    SyntaxTrees.replaceNode(table, query.withObject("/from_table"));
+    TreeEditor.replaceNode(table, query.withObject("/from_table"));
   }
 }

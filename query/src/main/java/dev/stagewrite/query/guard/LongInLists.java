@@ -27,21 +27,21 @@ public final class LongInLists {
     if (sql.length() < 2 * MINIMUM_LENGTH) {
       return sql;
     }
-    SyntaxTrees trees = new SyntaxTrees(engine);
+    TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
     boolean isChanged = false;
     for (JsonNode filter : query.findValues("where_clause")) {
-      for (ObjectNode node : SyntaxTrees.listNodes(filter)) {
+      for (ObjectNode node : TreeEditor.listNodes(filter)) {
         isChanged |= rewriteList(trees, node);
       }
     }
     return isChanged ? trees.formatQuery(query) + "\n" : sql;
   }
 
-  private static boolean rewriteList(SyntaxTrees trees, ObjectNode node) {
-    boolean isNegated = SyntaxTrees.hasType(node, "COMPARE_NOT_IN");
+  private static boolean rewriteList(TreeEditor trees, ObjectNode node) {
+    boolean isNegated = TreeEditor.hasType(node, "COMPARE_NOT_IN");
     JsonNode operands = node.path("children");
-    if (!(isNegated || SyntaxTrees.hasType(node, "COMPARE_IN"))
+    if (!(isNegated || TreeEditor.hasType(node, "COMPARE_IN"))
         || operands.size() <= MINIMUM_LENGTH) {
       return false;
     }
@@ -56,7 +56,7 @@ public final class LongInLists {
     if (!hasIntegers && !kinds.equals(Set.of("STRING"))) {
       return false;
     }
-    SyntaxTrees.replaceNode(
+    TreeEditor.replaceNode(
         node,
         trees.createExpression(
             "$1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s))"

@@ -3,6 +3,7 @@ package dev.stagewrite.query.guard;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -21,14 +22,14 @@ final class MapLiterals {
   private MapLiterals() {}
 
   /** Returns whether it changed {@code node}. The cast would drop a collation of the values. */
-  static boolean rewriteNode(SyntaxTrees trees, ObjectNode node, List<ObjectNode> allNodes) {
-    if (!SyntaxTrees.isCall(node, "map")) {
+  static boolean rewriteNode(TreeEditor trees, ObjectNode node, List<ObjectNode> allNodes) {
+    if (!TreeEditor.isCall(node, "map")) {
       return false;
     }
     List<JsonNode> lists = SyntaxTrees.listArguments(node);
     if (lists.size() != 2
-        || !lists.stream().allMatch(list -> SyntaxTrees.isCall(list, "list_value"))
-        || allNodes.stream().anyMatch(other -> SyntaxTrees.hasType(other, "COLLATE"))) {
+        || !lists.stream().allMatch(list -> TreeEditor.isCall(list, "list_value"))
+        || allNodes.stream().anyMatch(other -> TreeEditor.hasType(other, "COLLATE"))) {
       return false;
     }
     List<JsonNode> keys = SyntaxTrees.listArguments(lists.get(0));
@@ -42,10 +43,10 @@ final class MapLiterals {
       }
       template.add(Sql.quoteIdentifier(matcher.group(1)) + " := $" + (names.size() + 1));
     }
-    if (keys.size() != values.size() || SyntaxTrees.countColumns(node) == 0) {
+    if (keys.size() != values.size() || TreeEditor.countColumns(node) == 0) {
       return false;
     }
-    SyntaxTrees.replaceNode(
+    TreeEditor.replaceNode(
         node,
         trees.createExpression(
             template.toString(),

@@ -2,6 +2,7 @@ package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -34,9 +35,9 @@ final class NanosecondGuard {
   }
 
   /** Rewrites the operands of {@code node} in place, and returns whether any changed. */
-  static boolean rewriteOperands(SyntaxTrees trees, ObjectNode node) {
+  static boolean rewriteOperands(TreeEditor trees, ObjectNode node) {
     List<JsonNode> operands = List.of();
-    if (SyntaxTrees.hasType(node, "OPERATOR_CAST")
+    if (TreeEditor.hasType(node, "OPERATOR_CAST")
         && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches()) {
       operands = List.of(node.path("child"));
     } else if (FUNCTION_PATTERN
@@ -45,10 +46,10 @@ final class NanosecondGuard {
       operands = SyntaxTrees.listArguments(node);
     }
     List<JsonNode> variables =
-        operands.stream().filter(operand -> SyntaxTrees.countColumns(operand) > 0).toList();
+        operands.stream().filter(operand -> TreeEditor.countColumns(operand) > 0).toList();
     variables.forEach(
         operand ->
-            SyntaxTrees.replaceNode(
+            TreeEditor.replaceNode(
                 (ObjectNode) operand, trees.createExpression(TEMPLATE, operand)));
     return !variables.isEmpty();
   }

@@ -1,7 +1,7 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.SyntaxTrees.hasType;
-import static dev.stagewrite.query.guard.SyntaxTrees.listNodes;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.listNodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,10 +21,10 @@ final class OuterAsofGuard {
       %4$s JOIN %1$s_rows AS %3$s ON %1$s_match = %1$s_row
       """;
 
-  private final SyntaxTrees trees;
+  private final TreeEditor trees;
   private int joinCount;
 
-  OuterAsofGuard(SyntaxTrees trees) {
+  OuterAsofGuard(TreeEditor trees) {
     this.trees = trees;
   }
 
@@ -61,7 +61,7 @@ final class OuterAsofGuard {
     ((ObjectNode) definition.findParent("from_table")).set("from_table", table.path("right"));
     query.withObject("/from_table/left/subquery/node/from_table").set("left", table.path("left"));
     select.withArray("/cte_map/map").add(definition);
-    SyntaxTrees.replaceNode((ObjectNode) table, query.withObject("/from_table"));
+    TreeEditor.replaceNode((ObjectNode) table, query.withObject("/from_table"));
     return true;
   }
 

@@ -1,11 +1,11 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.SyntaxTrees.countColumns;
-import static dev.stagewrite.query.guard.SyntaxTrees.getColumnName;
-import static dev.stagewrite.query.guard.SyntaxTrees.hasType;
-import static dev.stagewrite.query.guard.SyntaxTrees.isCall;
-import static dev.stagewrite.query.guard.SyntaxTrees.listNodes;
-import static dev.stagewrite.query.guard.SyntaxTrees.replaceNode;
+import static dev.stagewrite.query.guard.TreeEditor.countColumns;
+import static dev.stagewrite.query.guard.TreeEditor.getColumnName;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.isCall;
+import static dev.stagewrite.query.guard.TreeEditor.listNodes;
+import static dev.stagewrite.query.guard.TreeEditor.replaceNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -17,10 +17,10 @@ import java.util.List;
 
 /** Rewrites or refuses clauses of a query. */
 final class QueryGuards {
-  private final SyntaxTrees trees;
+  private final TreeEditor trees;
   private final OuterAsofGuard asofGuard;
 
-  QueryGuards(SyntaxTrees trees) {
+  QueryGuards(TreeEditor trees) {
     this.trees = trees;
     asofGuard = new OuterAsofGuard(trees);
   }

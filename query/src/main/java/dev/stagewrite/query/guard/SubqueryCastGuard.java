@@ -30,7 +30,7 @@ public final class SubqueryCastGuard {
     if (!CANDIDATE_PATTERN.matcher(sql).find()) {
       return sql;
     }
-    SyntaxTrees trees = new SyntaxTrees(engine);
+    TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
     List<ObjectNode> comparisons = listComparisons(query);
     long castCount =
@@ -45,7 +45,7 @@ public final class SubqueryCastGuard {
     for (ObjectNode comparison : comparisons) {
       ObjectNode subquery = comparison.withObject("/subquery");
       JsonNode operand = comparison.path("child");
-      int columnCount = SyntaxTrees.isCall(operand, "row") ? operand.path("arguments").size() : 1;
+      int columnCount = TreeEditor.isCall(operand, "row") ? operand.path("arguments").size() : 1;
       for (int index = 0; index < columnCount && castCount > 0; index++) {
         JsonNode original = subquery.get("node");
         ObjectNode wrapper = trees.createQuery(formatWrapper(columnCount, index));
@@ -81,17 +81,17 @@ public final class SubqueryCastGuard {
   }
 
   private static List<ObjectNode> listComparisons(JsonNode root) {
-    return SyntaxTrees.listNodes(root).stream()
+    return TreeEditor.listNodes(root).stream()
         .filter(node -> node.path("subquery_type").asText().equals("ANY"))
         .toList();
   }
 
-  private static void keepColumnNames(SyntaxTrees trees, JsonNode query) {
+  private static void keepColumnNames(TreeEditor trees, JsonNode query) {
     // An outer name must not contain the alias of an inner item.
     for (JsonNode node : PlanJson.listObjects(query)) {
       for (JsonNode item : node.path("select_list")) {
         if (item.path("alias").asText().isEmpty()
-            && !SyntaxTrees.hasType(item, "STAR")
+            && !TreeEditor.hasType(item, "STAR")
             && !listComparisons(item).isEmpty()) {
           ((ObjectNode) item).put("alias", trees.formatExpression(item));
         }

@@ -1,9 +1,9 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.SyntaxTrees.getColumnName;
-import static dev.stagewrite.query.guard.SyntaxTrees.hasType;
-import static dev.stagewrite.query.guard.SyntaxTrees.isCall;
-import static dev.stagewrite.query.guard.SyntaxTrees.listArguments;
+import static dev.stagewrite.query.guard.TreeEditor.getColumnName;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.isCall;
+import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -43,7 +43,7 @@ public final class UtcRewriter {
   /** The integer form of an infinite value is NULL. */
   private static final String TO_LOCAL = "coalesce(make_timestamp(epoch_us($1)), $1::TIMESTAMP)";
 
-  private final SyntaxTrees trees;
+  private final TreeEditor trees;
   private final Map<String, List<JsonNode>> definitions = new HashMap<>();
   private final Map<String, Kind> kindsByColumn = new HashMap<>();
   private final List<Column> sourceColumns;
@@ -61,7 +61,7 @@ public final class UtcRewriter {
   }
 
   private UtcRewriter(Engine engine, List<Column> sourceColumns) {
-    this.trees = new SyntaxTrees(engine);
+    this.trees = new TreeEditor(engine);
     this.sourceColumns = sourceColumns;
   }
 
@@ -74,7 +74,7 @@ public final class UtcRewriter {
     }
     UtcRewriter rewriter = new UtcRewriter(engine, sourceColumns);
     ObjectNode query = rewriter.trees.parseQuery(sql);
-    SyntaxTrees.listNodes(query).forEach(rewriter::addDefinitions);
+    TreeEditor.listNodes(query).forEach(rewriter::addDefinitions);
     // A rewritten definition would no longer show its kind.
     rewriter.definitions.keySet().forEach(rewriter::findColumnKind);
     return rewriter.rewriteTree(query) ? rewriter.trees.formatQuery(query) : sql;
@@ -185,7 +185,7 @@ public final class UtcRewriter {
     if (node instanceof ObjectNode call && isConvertibleField(call)) {
       if (isCall(call, "year")) {
         // The two types number the years before 1 differently.
-        SyntaxTrees.replaceNode(
+        TreeEditor.replaceNode(
             call,
             trees.createExpression(
                 "coalesce(nullif(greatest($1, 0), 0), $2)",
@@ -197,7 +197,7 @@ public final class UtcRewriter {
       return true;
     }
     if (node instanceof ObjectNode call && isConvertibleInstant(call)) {
-      SyntaxTrees.replaceNode(
+      TreeEditor.replaceNode(
           call,
           trees.createExpression(
               "coalesce(make_timestamptz(epoch_us($1)), $2)",
@@ -218,7 +218,7 @@ public final class UtcRewriter {
       if (isConvertibleInstant(argument)) {
         convertArguments((ObjectNode) argument);
       } else if (findKind(argument) == Kind.INSTANT) {
-        SyntaxTrees.replaceNode((ObjectNode) argument, trees.createExpression(TO_LOCAL, argument));
+        TreeEditor.replaceNode((ObjectNode) argument, trees.createExpression(TO_LOCAL, argument));
       }
     }
     return call;

@@ -26,8 +26,6 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
   /** With fewer batches for each slot, one replay would lengthen the job by over a quarter. */
   private static final int MINIMUM_ROUND_COUNT = 4;
 
-  private static final int MAXIMUM_PRODUCER_COUNT = 9_600;
-
   /** Returns batches that each write about one file, unless the user chose a batch size. */
   List<BatchDescription> combineForFileSize(long fileSizeBytes) {
     double goalBytes = chooseBatchBytes(fileSizeBytes);
@@ -41,7 +39,7 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
   List<BatchDescription> combineForExchange() {
     return enlargeBatches(
         Math.max(
-            (double) sumInputBytes() / MAXIMUM_PRODUCER_COUNT,
+            (double) sumInputBytes() / ScanDivider.MAXIMUM_PRODUCER_COUNT,
             chooseBatchBytes(
                 ExchangeSizer.chooseProducerOutputBytes(stage.estimatedOutputBytes()))));
   }

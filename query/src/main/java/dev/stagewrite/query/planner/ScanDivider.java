@@ -49,7 +49,7 @@ final class ScanDivider {
   private static final int MAXIMUM_SKEW = 4;
 
   /** Every consumer of an exchange sends a request for each of its producer's batches. */
-  private static final int MAXIMUM_PRODUCER_COUNT = 9_600;
+  static final int MAXIMUM_PRODUCER_COUNT = 9_600;
 
   /** Joins and aggregates of more rows miss the processor's caches (journal/stage-planner.md). */
   private static final double KEY_BATCH_ROW_COUNT = 4_000_000;

@@ -59,11 +59,10 @@ final class TableDirectories {
    */
   static void checkAncestors(Environment environment, String name, Location prefix) {
     TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
-    String uri = InputListing.resolveLinks(prefix).uri();
+    Location resolved = InputListing.resolveLinks(prefix);
     List<Runnable> probes = new ArrayList<>();
-    int rootEnd = uri.indexOf("//") + 2;
-    for (int end = uri.lastIndexOf('/'); end > rootEnd; end = uri.lastIndexOf('/', end - 1)) {
-      checker.addProbes(new Location(uri.substring(0, end)), uri.substring(end + 1), probes);
+    for (Location ancestor : resolved.listAncestors()) {
+      checker.addProbes(ancestor, resolved.uri().substring(ancestor.uri().length() + 1), probes);
     }
     environment.parallelism().forEach(probes, TableDirectories::runProbe);
   }

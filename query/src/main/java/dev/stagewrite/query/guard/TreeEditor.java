@@ -14,12 +14,11 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Parses, builds and prints the JSON form of DuckDB's unbound syntax trees. */
-final class SyntaxTrees {
-
+final class TreeEditor {
   private final Engine engine;
   private final Map<String, ObjectNode> templates = new HashMap<>();
 
-  SyntaxTrees(Engine engine) {
+  TreeEditor(Engine engine) {
     this.engine = engine;
   }
 
@@ -80,14 +79,7 @@ final class SyntaxTrees {
   /** Returns all objects of a tree, each after its descendants. */
   static List<ObjectNode> listNodes(JsonNode root) {
     Deque<ObjectNode> nodes = new ArrayDeque<>();
-    Deque<JsonNode> pendingNodes = new ArrayDeque<>(List.of(root));
-    while (!pendingNodes.isEmpty()) {
-      JsonNode node = pendingNodes.pop();
-      if (node instanceof ObjectNode object) {
-        nodes.push(object);
-      }
-      node.forEach(pendingNodes::push);
-    }
+    PlanJson.listObjects(root).forEach(node -> nodes.push((ObjectNode) node));
     return List.copyOf(nodes);
   }
 
@@ -99,13 +91,6 @@ final class SyntaxTrees {
   static boolean isCall(JsonNode node, String... names) {
     return hasType(node, "FUNCTION")
         && List.of(names).contains(node.path("function_name").asText().toLowerCase(Locale.ROOT));
-  }
-
-  static List<JsonNode> listArguments(JsonNode call) {
-    return call.path("arguments")
-        .valueStream()
-        .map(argument -> argument.path("expression"))
-        .toList();
   }
 
   /** Returns the unqualified name of a column reference; empty for other nodes. */
