@@ -115,6 +115,6 @@ Each entry records one design decision or check, with its options, measurements 
 | [specification-check](specification-check.md) | Comparison with the specifications found wrong results in reading other writers' Iceberg tables. |
 | [scan-and-upload-check](scan-and-upload-check.md) | No valid input gave a wrong result. Five faults in memory use, planning and corrupt pages were fixed. |
 | [enum-and-direct-io-check](enum-and-direct-io-check.md) | Five defects were fixed, including a deadlock in recursive CTEs. 12,899 random queries with ENUMs equalled DuckDB. |
-| [design-review](design-review.md) | A Spark overwrite that read its own table lost rows by default. The connector now finds that scan in the plan. |
+| [design-review](design-review.md) | A Spark overwrite that read its own table lost rows by default. The connector now finds that scan in the plan. Searching for equal names found six copies of logic that repeated lines did not show. |
 | [unsafe-defaults](unsafe-defaults.md) | Two documented defaults lost rows, and are now refused: a Parquet file without bytes, and a batch staged in two calls. |
 | [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |

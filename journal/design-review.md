@@ -1,6 +1,62 @@
 # Review of the design and the defaults
 
-## A lost update in Spark
+## 0.2.0
+
+The stage planner, the executor, the exchange and the record formats were replaced in one release. The review looked for what the
+old design left behind, and for what the new parts define twice.
+
+| Search | Result |
+|---|---|
+| Links, and the names in the manual against the source | Two broken anchors |
+| Options, variables, error codes and query plan properties in the source against the manual | The omissions below |
+| Names that occur once in the source | Found the unused constants, but not an unused overload or a method with a common name |
+| Methods without a caller in the compiled classes | Found those too. Constructors that only Jackson calls are false positives |
+| Runs of six repeated lines | 367 pairs. The 70 largest were mostly option declarations, record copies, delegating methods and test setup |
+| Constants and static methods of one name in several classes; JDK calls that a project needs once | Every copy that was merged |
+| Test methods that call nothing named like an assertion, a check or a wait | None |
+
+### Logic that was written twice
+
+| Logic | Copies | Now |
+|---|---|---|
+| The size of a hash table entry, which decides a broadcast | The planner's estimate and the decision from measured sizes | `Estimate` |
+| The limit of 9,600 producers | `ScanDivider`, `BatchCombiner` | `ScanDivider` |
+| The engines' half of the memory | `MemoryBudget`, `WorkerSettings` | `MemoryBudget` |
+| Walking a syntax tree, and a call's arguments | `PlanJson` and two classes named `SyntaxTrees` | `PlanJson` and `SyntaxTrees`. The guards' class is `TreeEditor` |
+| The ancestors of a location | The checks of a new table and of an input prefix | `Location.listAncestors` |
+| SHA-256 and CRC32C of an array | `Digests`, `ExchangeDirectory`, `RecordFormat` | `Digests` |
+
+### Removed or divided
+
+- The single-stage design's `Exchange` record was still public, with limits of 1,024 buckets and 2 TB that nothing enforced. It is
+  now a part of `QueryPlanV1`, without them.
+- Five other methods had no caller in the product. `RetryingObjectStore` moved to the simulation, its only user.
+- `Committer` was the only product file above 450 lines. It both recovered a job's progress and committed it. The first is now
+  `ProgressRecovery`.
+
+### The manual against the product
+
+| Page | Fault |
+|---|---|
+| `architecture.md` | Described the replaced classifier, and a job's path without stage records, checks or child processes |
+| `operations.md` | `--dry-run` was said to show a query's class, which does not exist |
+| `corrections.md` | Only conditions joined by `AND` were said to skip files. They use the filters of any query |
+| `formats.md` | Lacked the snapshots of four modes, the removal sink and several plan properties |
+| `java-api.md` | Lacked three of the twelve error codes, although the HTTP API and the Python package refer to that list |
+| `cli.md` | Lacked `--sort-by`, `job commit --local` and `STAGEWRITE_CATALOGS` |
+
+### Kept
+
+| Code | Why |
+|---|---|
+| `resolveLinks` in `RestrictedObjectStore` and in `InputListing` | The first must also resolve the parents of a file that does not exist yet, because it guards writes |
+| The certificate's expiry, in `store` and in `cluster` | `store` depends on no other module |
+| The fallback for the listing staleness in both S3 clients | Two statements around different transports |
+| `JobDefinition.withRewrite`, `EngineSettings.withSpillLimitBytes`, `Batch.getScanReader`, and a constructor each of `Worker`, `BatchRunner` and `PeerSecurity` | Only tests call them, to set up or observe what they check |
+
+## 0.1.0
+
+### A lost update in Spark
 
 A query that read its own table was safe only with the option `base-version`. Iceberg's catalog caches tables by default. In
 `StoreAndCatalogTest` a session read version 1, another write appended version 2, and the overwrite with the rows of version 1 was accepted.
@@ -13,19 +69,19 @@ A query that read its own table was safe only with the option `base-version`. Ic
 
 A scan behind an RDD or a checkpoint is not in the plan, and still needs the option.
 
-## Defaults that were kept
+### Defaults that were kept
 
 A Spark append without `job-id` is a new append each time, as with every other Spark format, so a scheduler that repeats a successful
 application appends twice. `run` requires the id. Requiring it in Spark would break released programs that follow the docs.
 That decision was later reversed; see [spark-connector.md](spark-connector.md#appends-need-a-job-id).
 
-## Two Parquet writers
+### Two Parquet writers
 
 `spark/parquet` looked like a copy of `query/output`, and is not. It fills pages from Spark's rows and leaves levels, dictionaries, headers
 and the footer to parquet-java. `query/output` encodes DuckDB's vectors in DuckDB's own string layout. They share the
 partition transforms, in `core`. Each omits the bounds of a column with NaN itself.
 
-## Logic that was written twice
+### Logic that was written twice
 
 A search for repeated lines found nothing to merge in the product. The real copies differed in their text. A search for the JDK calls
 that a project needs once, such as `tryLock` and `CertificateFactory`, found the first two.
@@ -48,7 +104,7 @@ Kept:
 | The token check and the name of the cache header, in `store` and in its clients | `store` depends on no other module |
 | `NativeLibraries` reads `/proc/self/maps`, and `HugePages` calls `mmap` through JNA | See [start-up.md](start-up.md) and [store-direct-io.md](store-direct-io.md). With the reflection on DuckDB's driver, check them first after an upgrade |
 
-## The manual against the product
+### The manual against the product
 
 On a fresh clone, the README's commands other than `bin/test` ran as written. So did the examples for staged files, maintenance, the
 Python readers, boto3 and fault injection. Every link, test name, option and listed metric exists. These statements were wrong:
