@@ -117,13 +117,17 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   /** Returns the {@code --check} options. */
   List<String> formatChecks() {
-    return hasQuery() && factor % 5 == 0
+    return hasCheck()
         ? List.of("FROM t WHERE job " + (hasFailingCheck() ? "= '" : "<> '") + jobId + "'")
         : List.of();
   }
 
   boolean hasFailingCheck() {
-    return hasQuery() && factor % 10 == 0;
+    return hasCheck() && factor % 2 == 0;
+  }
+
+  private boolean hasCheck() {
+    return hasQuery() && factor % 5 == 0 && !jobId.startsWith(SparkClient.JOB_ID_PREFIX);
   }
 
   private boolean hasQuery() {

@@ -135,7 +135,12 @@ public final class LoadDriver implements AutoCloseable {
           50,
           random ->
               sparkClient.completeJob(
-                  specifyJob("spark-", random, SPARK_MODES, SparkClient.QUERIES, Dataset.SMALL)));
+                  specifyJob(
+                      SparkClient.JOB_ID_PREFIX,
+                      random,
+                      SPARK_MODES,
+                      SparkClient.QUERIES,
+                      Dataset.SMALL)));
     }
   }
 

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** The Spark writer of one table, whose calls are recorded in the history. Not thread-safe. */
 final class SparkClient {
+  static final String JOB_ID_PREFIX = "spark-";
+
   /** The queries that are also valid Spark SQL. */
   static final List<Query> QUERIES = List.of(Query.PROJECTION, Query.SHIPMENT_TOTALS);
 
