@@ -132,7 +132,7 @@ final class JobManager implements JobService {
       // A refused submission must not hide an earlier job with the same id.
       jobs.remove(submission.toKey(), job);
     }
-    return detectRollback(progress);
+    return detectRollback(progress, true);
   }
 
   private ManagedJob findOrStartJob(JobSubmission submission) {
@@ -173,15 +173,21 @@ final class JobManager implements JobService {
 
   @Override
   public JobProgress awaitProgress(JobKey key) {
-    return detectRollback(findProgress(key));
+    ManagedJob job = jobs.get(key);
+    boolean wasActive = job != null && job.getState().isActive();
+    return detectRollback(findProgress(key), wasActive);
   }
 
-  /** The commit stands whatever this read finds, so an unavailable store leaves it COMMITTED. */
-  private JobProgress detectRollback(JobProgress progress) {
+  /**
+   * The commit stands whatever this read finds, so an unavailable store leaves it COMMITTED.
+   *
+   * @param wasActive whether the job was active on this coordinator during the current request
+   */
+  private JobProgress detectRollback(JobProgress progress, boolean wasActive) {
     CommitResult result = progress.result();
-    // A latency means that this coordinator committed the job, and a waiting client needs no
-    // further request.
-    if (result == null || progress.commitLatencyMillis() > 0) {
+    // A latency means that this coordinator committed the job. If it did so during the current
+    // request, the waiting client is answered without a read of the table.
+    if (result == null || (wasActive && progress.commitLatencyMillis() > 0)) {
       return progress;
     }
     try {
@@ -279,7 +285,7 @@ final class JobManager implements JobService {
       context.cleaner().scheduleCleanup(key);
     }
     return detectRollback(
-        JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state));
+        JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state), false);
   }
 
   /** Stores the profiles and runs the cleanups that are due, in the calling thread. */

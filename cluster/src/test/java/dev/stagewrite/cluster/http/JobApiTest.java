@@ -13,6 +13,7 @@ import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.testing.TestCertificate;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -109,6 +110,23 @@ class JobApiTest {
         .hasSize(4)
         .allSatisfy(
             batch -> assertThat(batch.input()).contains("00" + batch.batchIndex() + ".parquet"));
+  }
+
+  @Test
+  void reportsRollbackOfJobThatSameCoordinatorCommitted() {
+    cluster.startCoordinator();
+    cluster.startWorker(2);
+    Map<String, Object> query = createQuery("FROM events");
+    for (String jobId : List.of("base", "job")) {
+      query.put("jobId", jobId);
+      callOperation("submit", Map.of("query", query), 200);
+      cluster.createClient().followJob(new JobKey(getKey().table(), jobId), progress -> {});
+    }
+
+    new VersionManager(cluster.getTable("result")).rollBack(1, false);
+
+    assertThat(callOperation("progress", getKey(), 200).path("phase").asText())
+        .isEqualTo("ROLLED_BACK");
   }
 
   @Test
