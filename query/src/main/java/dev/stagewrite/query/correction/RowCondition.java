@@ -26,7 +26,11 @@ import java.util.stream.IntStream;
 public record RowCondition(String sql) {
   private static final String QUERY_PREFIX = "SELECT 1 WHERE ";
 
-  /** Parses {@code text}, which must be one expression whose value depends only on the row. */
+  /**
+   * Parses {@code text}, which must be one BOOLEAN expression whose value depends only on the row.
+   *
+   * @param columns empty if the table does not exist yet
+   */
   static RowCondition parse(Engine engine, String text, List<Column> columns) {
     String sql = "(" + text + "\n)";
     JsonNode tree;
@@ -54,10 +58,39 @@ public record RowCondition(String sql) {
       }
     }
     String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql, columns);
-    return new RowCondition(
-        guardedSql.equals(QUERY_PREFIX + sql)
-            ? sql
-            : "(" + guardedSql.substring(QUERY_PREFIX.length()) + ")");
+    RowCondition condition =
+        new RowCondition(
+            guardedSql.equals(QUERY_PREFIX + sql)
+                ? sql
+                : "(" + guardedSql.substring(QUERY_PREFIX.length()) + ")");
+    if (!columns.isEmpty()) {
+      condition.checkType(engine, text, columns);
+    }
+    return condition;
+  }
+
+  /**
+   * DuckDB takes every number but 0 for true, and a shell passes an unquoted {@code id>5} as {@code
+   * id}, which would match almost every row.
+   */
+  private void checkType(Engine engine, String text, List<Column> columns) {
+    String nullValues =
+        columns.stream()
+            .map(
+                column ->
+                    "CAST(NULL AS %s) AS %s"
+                        .formatted(column.type(), Sql.quoteIdentifier(column.name())))
+            .collect(Collectors.joining(", "));
+    SqlType type =
+        engine
+            .describeQuery("SELECT %s FROM (SELECT %s) t".formatted(sql, nullValues))
+            .get(0)
+            .type();
+    if (!type.equals(SqlType.BOOLEAN)) {
+      throw StagewriteException.ofInvalidInput(
+          "The condition '%s' has type %s; expected BOOLEAN. In a shell, quote a condition that contains < or >",
+          text, type);
+    }
   }
 
   /** Returns the names of those {@code columns} that the condition may read. */

@@ -238,8 +238,15 @@ class CorrectionTest {
       random() < 0.5; random()
       id IN (SELECT max(id) FROM t); a subquery
       amont > 1; amont
+      id; expected BOOLEAN
+      42; expected BOOLEAN
+      'id = 1'; expected BOOLEAN
       """)
   void refusesInvalidCondition(String condition, String expectedMessage) {
+    assertFailure(
+        () -> fixture.openJob(template.withWhere(condition)),
+        ErrorCode.INVALID_INPUT,
+        expectedMessage);
     runJob(template.withBatchSizeBytes(null));
     assertFailure(
         () -> fixture.openJob(QueryRequest.ofDelete("delete", template.table(), condition)),
