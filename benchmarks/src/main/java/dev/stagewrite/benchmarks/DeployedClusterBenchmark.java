@@ -151,7 +151,8 @@ public final class DeployedClusterBenchmark implements Runnable {
     QueryRequest query =
         QueryRequest.of(JobOpener.generateJobId(), table.getLocation(), readQuery(), inputs)
             .withPartitionBy(partitionBy)
-            .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize));
+            .withBatchSizeBytes(
+                batchSize == null ? null : Units.parseSize("--batch-size", batchSize));
     CoordinatorClient client = CoordinatorClient.fromVariables(System.getenv()).orElseThrow();
     long startNanos = System.nanoTime();
     AtomicLong plannedAtNanos = new AtomicLong();

@@ -98,6 +98,10 @@ public record QueryRequest(
       throw StagewriteException.ofInvalidInput(
           "batchSizeBytes=%d must not be negative", batchSizeBytes);
     }
+    if (broadcastLimitBytes != null && broadcastLimitBytes < 0) {
+      throw StagewriteException.ofInvalidInput(
+          "broadcastLimitBytes=%d must not be negative", broadcastLimitBytes);
+    }
     if (targetFileSizeBytes <= 0) {
       throw StagewriteException.ofInvalidInput(
           "targetFileSizeBytes=%d must be positive", targetFileSizeBytes);

@@ -21,7 +21,7 @@ public final class LimitOptions {
   /** Parses the options. */
   public JobLimits toLimits() {
     return new JobLimits(
-        timeout == null ? null : Units.parseDuration(timeout).toMillis(),
-        maximumOutputSize == null ? null : Units.parseSize(maximumOutputSize));
+        timeout == null ? null : Units.parseDuration("--timeout", timeout).toMillis(),
+        maximumOutputSize == null ? null : Units.parseSize("--max-output-size", maximumOutputSize));
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.cli.common;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -11,9 +12,9 @@ public final class ParameterOption {
       paramLabel = "NAME=VALUE",
       description =
           "Binds $NAME in the SQL, conditions and checks as a string literal. Repeatable.")
-  private Map<String, String> values = new LinkedHashMap<>();
+  private List<String> arguments = new ArrayList<>();
 
   public Map<String, String> getValues() {
-    return values;
+    return KeyValueArguments.parseArguments("--parameter", arguments);
   }
 }

@@ -38,17 +38,19 @@ public final class Units {
   private Units() {}
 
   /** Parses a duration in ms, s, m, h or d. */
-  public static Duration parseDuration(String text) {
+  public static Duration parseDuration(String optionName, String text) {
     return Duration.ofMillis(
-        parseQuantity(text, MILLISECONDS, "a duration such as 500ms, 30s, 5m, 2h or 7d"));
+        parseQuantity(
+            optionName, text, MILLISECONDS, "a duration such as 500ms, 30s, 5m, 2h or 7d"));
   }
 
   /** Parses a size to bytes. */
-  public static long parseSize(String text) {
-    return parseQuantity(text, BYTES, "a size such as 4096, 160MB or 1GiB");
+  public static long parseSize(String optionName, String text) {
+    return parseQuantity(optionName, text, BYTES, "a size such as 4096, 160MB or 1GiB");
   }
 
-  private static long parseQuantity(String text, Map<String, Long> factors, String expectedForm) {
+  private static long parseQuantity(
+      String optionName, String text, Map<String, Long> factors, String expectedForm) {
     if (text.equals("0")) {
       return 0;
     }
@@ -59,7 +61,8 @@ public final class Units {
             ? null
             : new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(factor)).toBigInteger();
     if (value == null || value.bitLength() > 56) {
-      throw StagewriteException.ofInvalidInput("'%s' is invalid: expected %s", text, expectedForm);
+      throw StagewriteException.ofInvalidInput(
+          "%s '%s' is invalid: expected %s", optionName, text, expectedForm);
     }
     return value.longValue();
   }

@@ -47,7 +47,7 @@ final class CommitCommand implements Runnable {
 
   @Override
   public void run() {
-    RetryPolicy waitPolicy = RetryPolicy.ofTimeout(Units.parseDuration(waitDuration));
+    RetryPolicy waitPolicy = RetryPolicy.ofTimeout(Units.parseDuration("--wait", waitDuration));
     boolean isAlreadyCommitted =
         new JobInspector(job.openTable()).findOutcome(job.getJobId()).isPresent();
     CommitResult result =

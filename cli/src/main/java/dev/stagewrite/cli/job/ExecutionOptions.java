@@ -86,7 +86,10 @@ final class ExecutionOptions {
     }
     InjectedFaults faults =
         new InjectedFaults(
-            replayFraction, zombieCount, delayFraction, Units.parseDuration(delay).toMillis());
+            replayFraction,
+            zombieCount,
+            delayFraction,
+            Units.parseDuration("--injected-delay", delay).toMillis());
     JobSubmission submission =
         new JobSubmission(request, !skipsCommit, faults)
             .withRestart(shouldRestart)

@@ -2,6 +2,7 @@ package dev.stagewrite.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.cli.common.KeyValueArguments;
 import dev.stagewrite.cli.common.ParameterOption;
 import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
@@ -23,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,14 +140,14 @@ public final class QueryOptions {
       paramLabel = "KEY=VALUE",
       description =
           "An Iceberg table property that the commit sets; an empty value removes it. Repeatable.")
-  private Map<String, String> properties = new LinkedHashMap<>();
+  private List<String> properties = new ArrayList<>();
 
   @Option(
       names = "--input-version",
       paramLabel = "NAME=VERSION",
       description =
           "Reads an Iceberg input at a version number, snapshot id, tag or branch. Repeatable.")
-  private Map<String, String> inputVersions = new TreeMap<>();
+  private List<String> inputVersions = new ArrayList<>();
 
   @Option(
       names = "--csv-option",
@@ -177,20 +177,21 @@ public final class QueryOptions {
         .withWhere(where)
         .withKeys(splitFields(keys).stream().map(QueryOptions::unquoteName).toList())
         .withPartitionBy(getPartitionFields())
-        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
+        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize("--batch-size", batchSize))
         .withSplitInput(splitInput)
-        .withBroadcastLimitBytes(broadcastLimit == null ? null : Units.parseSize(broadcastLimit))
+        .withBroadcastLimitBytes(
+            broadcastLimit == null ? null : Units.parseSize("--broadcast-limit", broadcastLimit))
         .withTimeZone(timeZone)
         .withSortBy(sortBy.isEmpty() ? null : String.join(",", sortBy))
         .withChecks(checks)
-        .withInputVersions(inputVersions)
+        .withInputVersions(KeyValueArguments.parseArguments("--input-version", inputVersions))
         .withCsvOptions(CsvOptions.groupByInput(csvOptions, locations.keySet()))
         .withParameters(parameters.getValues())
-        .withProperties(properties)
+        .withProperties(getProperties())
         .withTargetFileSizeBytes(
             targetFileSize == null
                 ? QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES
-                : Units.parseSize(targetFileSize));
+                : Units.parseSize("--target-file-size", targetFileSize));
   }
 
   TableOption getTable() {
@@ -198,8 +199,9 @@ public final class QueryOptions {
   }
 
   Map<String, String> getProperties() {
-    TableProperties.checkChanges(properties);
-    return properties;
+    Map<String, String> changes = KeyValueArguments.parseArguments("--property", properties);
+    TableProperties.checkChanges(changes);
+    return changes;
   }
 
   WriteMode getMode() {

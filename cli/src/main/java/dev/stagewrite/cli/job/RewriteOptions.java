@@ -58,8 +58,8 @@ final class RewriteOptions {
     return QueryRequest.of(jobId, table.getLocation(), "", Map.of())
         .withMode(mode)
         .withWhere(where)
-        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize(batchSize))
-        .withTargetFileSizeBytes(Units.parseSize(targetFileSize))
+        .withBatchSizeBytes(batchSize == null ? null : Units.parseSize("--batch-size", batchSize))
+        .withTargetFileSizeBytes(Units.parseSize("--target-file-size", targetFileSize))
         .withTimeZone(timeZone)
         .withParameters(parameters.getValues())
         .withChecks(checks);

@@ -80,7 +80,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
             defaultLimits.toLimits());
     CallableProcess.Limits planningLimits =
         new CallableProcess.Limits(
-            Units.parseSize(planningMemory), Units.parseDuration(planningTimeout));
+            Units.parseSize("--planning-memory", planningMemory),
+            Units.parseDuration("--planning-timeout", planningTimeout));
     Coordinator coordinator =
         isInProcess
             ? new Coordinator(environment, coordinatorSettings)

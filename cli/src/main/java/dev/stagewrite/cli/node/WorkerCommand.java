@@ -82,12 +82,13 @@ public final class WorkerCommand implements Callable<Integer> {
                     StagewriteException.ofInvalidInput(
                         "The environment variable STAGEWRITE_COORDINATORS must be set"));
     ServerSettings serverSettings = listen.toSettings(port);
-    Duration timeout = Units.parseDuration(drainTimeout);
+    Duration timeout = Units.parseDuration("--drain-timeout", drainTimeout);
     String name = listen.getNodeName(port);
     WorkerSettings settings =
         slotMemory == null
             ? WorkerSettings.of(name, slotCount, directory)
-            : new WorkerSettings(name, slotCount, directory, Units.parseSize(slotMemory));
+            : new WorkerSettings(
+                name, slotCount, directory, Units.parseSize("--slot-memory", slotMemory));
     Environment environment = Environment.fromVariables(System.getenv());
     ExchangeMode mode = exchangeOptions.chooseMode(serverSettings, access);
     ExchangeServer exchangeServer =

@@ -37,6 +37,6 @@ public final class ExpireCommand implements Runnable {
   public void run() {
     output.printResult(
         new VersionManager(table.openTable())
-            .expireVersions(Units.parseDuration(olderThan), retainLast, isDryRun));
+            .expireVersions(Units.parseDuration("--older-than", olderThan), retainLast, isDryRun));
   }
 }

@@ -13,18 +13,18 @@ import org.junit.jupiter.api.Test;
 class UnitsTest {
   @Test
   void parsesDurationsAndSizes() {
-    assertThat(Units.parseDuration("7d")).isEqualTo(Duration.ofDays(7));
-    assertThat(Units.parseDuration("1.5s")).isEqualTo(Duration.ofMillis(1500));
-    assertThat(Units.parseSize("160MB")).isEqualTo(160_000_000);
-    assertThat(Units.parseSize("1 GiB")).isEqualTo(1 << 30);
-    assertThat(Units.parseSize("0")).isZero();
+    assertThat(Units.parseDuration("--timeout", "7d")).isEqualTo(Duration.ofDays(7));
+    assertThat(Units.parseDuration("--timeout", "1.5s")).isEqualTo(Duration.ofMillis(1500));
+    assertThat(Units.parseSize("--batch-size", "160MB")).isEqualTo(160_000_000);
+    assertThat(Units.parseSize("--batch-size", "1 GiB")).isEqualTo(1 << 30);
+    assertThat(Units.parseSize("--batch-size", "0")).isZero();
   }
 
   @Test
   void refusesAmbiguousNegativeAndHugeQuantities() {
     for (String text : List.of("7", "-1d", "d", "", "99999999999999999999d")) {
-      assertThatThrownBy(() -> Units.parseDuration(text))
-          .hasMessageContaining("expected a duration");
+      assertThatThrownBy(() -> Units.parseDuration("--timeout", text))
+          .hasMessageContainingAll("--timeout", "expected a duration");
     }
   }
 
@@ -40,7 +40,10 @@ class UnitsTest {
               .mapToObj(tokens::get)
               .collect(Collectors.joining());
       try {
-        assertThat(index % 2 == 0 ? Units.parseSize(text) : Units.parseDuration(text).toMillis())
+        assertThat(
+                index % 2 == 0
+                    ? Units.parseSize("--batch-size", text)
+                    : Units.parseDuration("--timeout", text).toMillis())
             .as(text)
             .isNotNegative();
       } catch (StagewriteException e) {

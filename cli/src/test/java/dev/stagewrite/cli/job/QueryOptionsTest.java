@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class QueryOptionsTest {
@@ -30,6 +32,15 @@ class QueryOptionsTest {
                     "day(\"c),d\")")
                 .getPartitionFields())
         .containsExactly("region", "bucket(16, id)", "\"a,b\"", "day(\"c),d\")");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--parameter", "--property", "--input-version"})
+  void refusesTwoValuesForOneKey(String option) {
+    QueryOptions options =
+        parseOptions("--sql=FROM a", "--input=a=s3://bucket/a", option, "a=1", option, "a=2");
+    assertThatThrownBy(options::toRequest)
+        .hasMessage(option + " has two values for 'a': '1' and '2'");
   }
 
   @Test

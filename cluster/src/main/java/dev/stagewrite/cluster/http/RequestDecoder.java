@@ -58,6 +58,7 @@ final class RequestDecoder {
       throw StagewriteException.ofInvalidInput(
           "A query request needs jobId, table and sql as strings");
     }
+    query.properties().forEach(option -> checkElements(option.getKey(), option.getValue()));
     Location table = normalizeLocation(query.path("table").asText());
     query.put("table", table.uri());
     for (JsonNode locations : query.path("inputs")) {
@@ -73,6 +74,15 @@ final class RequestDecoder {
         .forEach(option -> query.putIfAbsent(option.getKey(), option.getValue()));
   }
 
+  private static void checkElements(String propertyName, JsonNode container) {
+    for (JsonNode element : container) {
+      if (element.isNull()) {
+        throw StagewriteException.ofInvalidInput("query.%s must not contain null", propertyName);
+      }
+      checkElements(propertyName, element);
+    }
+  }
+
   /** Unlike {@link Location#parse}, it refuses a path, which could be relative to this process. */
   private static Location normalizeLocation(String uri) {
     return Location.parse(new Location(uri).uri());
@@ -81,7 +91,9 @@ final class RequestDecoder {
   private static <T> T convertTree(JsonNode tree, Class<T> type) {
     try {
       return Json.MAPPER
-          .reader(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .reader(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .treeToValue(tree, type);
     } catch (JsonProcessingException e) {
       throw new StagewriteException(

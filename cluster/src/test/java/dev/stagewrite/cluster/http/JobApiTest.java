@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,27 @@ class JobApiTest {
 
     assertThat(callOperation("submit", Map.of("query", query), 400).path("message").asText())
         .contains("partition_by");
+  }
+
+  @Test
+  void refusesInvalidOptionValues() {
+    cluster.startCoordinator();
+    Map.of(
+            "mode", 1,
+            "inputs", Collections.singletonMap("events", null),
+            "checks", Collections.singletonList(null),
+            "parameters", Collections.singletonMap("day", null),
+            "broadcastLimitBytes", -1)
+        .forEach(
+            (name, value) -> {
+              Map<String, Object> query =
+                  new HashMap<>(
+                      Map.of("jobId", "job", "table", getKey().table(), "sql", "SELECT 1 AS id"));
+              query.put(name, value);
+              assertThat(
+                      callOperation("submit", Map.of("query", query), 400).path("message").asText())
+                  .containsIgnoringCase(name);
+            });
   }
 
   @Test

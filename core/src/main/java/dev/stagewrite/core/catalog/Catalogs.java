@@ -6,6 +6,8 @@ import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.Reader;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -65,7 +67,21 @@ public final class Catalogs {
           "Catalog '%s' is not configured: set %s.uri in the properties file that %s names",
           name, name, FILE_VARIABLE);
     }
+    if (!isHttpUrl(properties.getOrDefault("uri", ""))) {
+      // The value is not shown, because a URL can contain a password.
+      throw StagewriteException.ofInvalidInput(
+          "%s.uri in the file that %s names is invalid: expected an http:// or https:// URL",
+          name, FILE_VARIABLE);
+    }
     return new CatalogClient(name, properties, credentialRoutes);
+  }
+
+  private static boolean isHttpUrl(String text) {
+    try {
+      return text.matches("(?i)https?://.+") && new URI(text).getAuthority() != null;
+    } catch (URISyntaxException e) {
+      return false;
+    }
   }
 
   private static Map<String, String> readProperties(Path file) {
@@ -76,7 +92,7 @@ public final class Catalogs {
           .collect(
               Collectors.toMap(
                   key -> key.replace("\uFEFF", ""), key -> properties.getProperty(key).strip()));
-    } catch (IOException e) {
+    } catch (IOException | IllegalArgumentException e) {
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT, "Cannot read " + FILE_VARIABLE + "=" + file + ": " + e, e);
     }

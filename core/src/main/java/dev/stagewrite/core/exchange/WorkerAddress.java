@@ -15,11 +15,14 @@ public record WorkerAddress(boolean usesTls, String host, int port, String insta
   private static final Pattern SUFFIX =
       Pattern.compile("@(https?),([A-Za-z0-9._:-]+),(\\d{1,5}),([0-9a-f]+)$");
 
-  /** Refuses an address that {@link #findHolder} could not parse. */
+  /** Refuses an address that {@link #findHolder} could not parse, and a host with a port. */
   public WorkerAddress {
-    if (!SUFFIX.matcher(formatSuffix(usesTls, host, port, instanceId)).matches()) {
+    if (!SUFFIX.matcher(formatSuffix(usesTls, host, port, instanceId)).matches()
+        // An IPv6 address has at least two colons.
+        || (host.contains(":") && host.indexOf(':') == host.lastIndexOf(':'))) {
       throw StagewriteException.ofInvalidInput(
-          "host='%s' and port=%d are not a valid exchange address", host, port);
+          "host='%s' and port=%d are not a valid exchange address: expected a host name or an IP address, without a port",
+          host, port);
     }
   }
 

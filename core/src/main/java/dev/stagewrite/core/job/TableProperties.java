@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.util.PropertyUtil;
 
 /** The table properties that Stagewrite interprets, and the changes that a job may request. */
 public final class TableProperties {
@@ -57,6 +59,8 @@ public final class TableProperties {
       }
     } else if (org.apache.iceberg.TableProperties.RESERVED_PROPERTIES.contains(key)) {
       throw createRefusal(key, value, "Iceberg reserves this key");
+    } else if (key.startsWith("encryption.") && !value.isEmpty()) {
+      throw createRefusal(key, value, "Stagewrite does not write encrypted tables");
     } else if (key.equals(DELTA_ENCODINGS)) {
       if (!value.matches("(?i)|true|false")) {
         throw createRefusal(key, value, "expected true or false");
@@ -67,6 +71,20 @@ public final class TableProperties {
           key,
           value,
           "the key is unknown; expected " + CHECK_PREFIX + "NAME or " + DELTA_ENCODINGS);
+    } else if (!value.isEmpty()) {
+      checkIcebergValue(key, value);
+    }
+  }
+
+  /** Refuses a value on which Iceberg's readers or a catalog's commits would fail. */
+  private static void checkIcebergValue(String key, String value) {
+    try {
+      PropertyUtil.validateCommitProperties(Map.of(key, value));
+      if (key.equals(org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING)) {
+        NameMappingParser.fromJson(value);
+      }
+    } catch (RuntimeException e) {
+      throw createRefusal(key, value, String.valueOf(e.getMessage()));
     }
   }
 

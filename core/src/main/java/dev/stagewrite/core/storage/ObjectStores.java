@@ -31,6 +31,11 @@ public final class ObjectStores {
             .filter(text -> !text.isEmpty())
             .map(Location::parse)
             .toList();
+    if (allowedLocations.isEmpty() && variables.containsKey(ALLOWED_LOCATIONS_VARIABLE)) {
+      throw StagewriteException.ofInvalidInput(
+          "%s is set but names no location. To allow every location, unset it",
+          ALLOWED_LOCATIONS_VARIABLE);
+    }
     ObjectStore store = createUnrestrictedStore(variables, routes);
     return allowedLocations.isEmpty() ? store : new RestrictedObjectStore(store, allowedLocations);
   }

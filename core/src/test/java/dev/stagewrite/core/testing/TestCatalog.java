@@ -47,12 +47,15 @@ public final class TestCatalog implements AutoCloseable {
   }
 
   /**
-   * Serves a catalog for the local directory {@code arguments[0]} until standard input ends, and
-   * writes its configuration to {@code catalogs.properties} there.
+   * Serves a catalog for the warehouse {@code arguments[1]} until standard input ends, and writes
+   * its configuration to {@code catalogs.properties} in the directory {@code arguments[0]}, which
+   * is also the default warehouse.
    */
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
-    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+    Location warehouse =
+        arguments.length > 1 ? Location.parse(arguments[1]) : Location.of(directory);
+    try (TestCatalog catalog = new TestCatalog(warehouse)) {
       Files.write(
           directory.resolve("catalogs.properties"),
           catalog.getProperties().entrySet().stream().map(Object::toString).toList());

@@ -92,6 +92,7 @@ class CsvInputTest extends InputTestBase {
     assertMaximum("9.50|NaN", "DOUBLE|nan", "type.v=DOUBLE");
     assertMaximum("1.250|9", "BIGINT|1250", "decimal=comma");
     assertMaximum("01/02/2027", "DATE|2027-02-01", "date-order=dmy");
+    assertInvalid(() -> openCsv("k,v\na,1\n", "header=true", "header=false"), "two values");
     assertRows(openCsv("1,a\n2,b\n", "header=false"), "1|a", "2|b");
     assertRows(openCsv("2026,2027\n1,2\n", "header=true"), "1|2");
     assertInvalid(() -> openCsv("k,v\na,1.5\n", "type.v=BIGINT"), "'1.5'", "BIGINT");

@@ -61,9 +61,16 @@ public record CsvOptions(String inputName, List<String> options) {
         .toList();
   }
 
-  /** Returns the last value of {@code key}. */
+  /** Returns the value of {@code key}, and refuses two different ones. */
   Optional<String> findValue(String key) {
-    return listValues(key + "=").stream().reduce((earlier, later) -> later);
+    return listValues(key + "=").stream()
+        .distinct()
+        .reduce(
+            (first, second) -> {
+              throw StagewriteException.ofInvalidInput(
+                  "CSV option '%s' of input '%s' has two values: '%s' and '%s'",
+                  key, inputName, first, second);
+            });
   }
 
   /** Returns the command-line argument that sets {@code option}, for messages. */
