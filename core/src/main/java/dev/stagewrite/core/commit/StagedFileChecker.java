@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,7 @@ final class StagedFileChecker {
    */
   private static final int LISTING_FILE_COUNT = 256;
 
-  private static final int MANIFEST_CONCURRENCY = 16;
+  private static final int MANIFEST_CONCURRENCY = 32;
 
   private final Job job;
   private final ObjectStore store;
@@ -71,17 +72,19 @@ final class StagedFileChecker {
   /** Checks the files of each adopted manifest that has not passed yet. */
   void checkAdoptedFiles() {
     List<ManifestDescriptor> manifests = List.copyOf(uncheckedManifests.values());
-    long[] listedHashes =
+    Supplier<long[]> listing =
         manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum() < LISTING_FILE_COUNT
-            ? new long[0]
-            : listFileHashes();
+            ? () -> new long[0]
+            : parallelism.startTask(this::listFileHashes);
     parallelism
         .limitTo(MANIFEST_CONCURRENCY)
         .forEach(
             manifests,
             manifest -> {
+              List<PublishableFile> files = readFiles(job, manifest);
+              long[] listedHashes = listing.get();
               parallelism.forEach(
-                  readFiles(job, manifest).stream()
+                  files.stream()
                       .filter(
                           file ->
                               Arrays.binarySearch(
@@ -113,10 +116,9 @@ final class StagedFileChecker {
   /** Reads the files of one of the job's range manifests. */
   static List<PublishableFile> readFiles(Job job, ManifestDescriptor manifest) {
     List<PublishableFile> files = new ArrayList<>();
-    SnapshotFiles.forEachLiveFile(
+    SnapshotFiles.forEachLiveFileSize(
         manifest.assignSnapshot(0, 0),
         job.getTable().getStore().readObject(manifest.location()),
-        job.getSpec(),
         file ->
             files.add(
                 new PublishableFile(
@@ -143,8 +145,14 @@ final class StagedFileChecker {
     return hashes.build().sorted().toArray();
   }
 
-  private synchronized void addHashes(ListPage page, LongStream.Builder hashes) {
-    page.objects().forEach(object -> hashes.add(hashFile(object.location(), object.sizeBytes())));
+  private void addHashes(ListPage page, LongStream.Builder hashes) {
+    long[] pageHashes =
+        page.objects().stream()
+            .mapToLong(object -> hashFile(object.location(), object.sizeBytes()))
+            .toArray();
+    synchronized (this) {
+      Arrays.stream(pageHashes).forEach(hashes);
+    }
   }
 
   private static long hashFile(Location location, long sizeBytes) {

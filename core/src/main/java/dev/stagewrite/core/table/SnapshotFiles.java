@@ -132,6 +132,17 @@ public final class SnapshotFiles {
     readManifest(manifest, content, spec, List.of("*"), consumer);
   }
 
+  /** As {@link #forEachLiveFile}, but decodes only each file's location, size and row count. */
+  public static void forEachLiveFileSize(
+      ManifestDescriptor manifest, byte[] content, Consumer<DataFile> consumer) {
+    readManifest(
+        manifest,
+        content,
+        PartitionSpec.unpartitioned(),
+        List.of(DataFile.FILE_PATH.name(), DataFile.FILE_SIZE.name(), DataFile.RECORD_COUNT.name()),
+        consumer);
+  }
+
   private static void readManifest(
       ManifestDescriptor manifest,
       byte[] content,
