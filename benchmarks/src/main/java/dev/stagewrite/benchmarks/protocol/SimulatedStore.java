@@ -1,6 +1,7 @@
 package dev.stagewrite.benchmarks.protocol;
 
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.storage.BoundedRead;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -87,6 +88,11 @@ public final class SimulatedStore implements ObjectStore {
   }
 
   @Override
+  public Optional<BoundedRead> getBoundedObject(Location location, int limitBytes) {
+    return getObject(location).map(object -> BoundedRead.of(object.content(), limitBytes));
+  }
+
+  @Override
   public Optional<ObjectInfo> headObject(Location location) {
     awaitLatency();
     return hasImpliedDataFiles
@@ -140,6 +146,11 @@ public final class SimulatedStore implements ObjectStore {
               : below.ceilingEntry(next.getKey().substring(0, slash) + "0");
     }
     return new ListPage(page.objects(), page.prefixes(), next == null ? null : next.getKey());
+  }
+
+  @Override
+  public ListPage listPageAfter(Location prefix, Location startAfter) {
+    return listPage(prefix, Depth.DESCENDANTS, startAfter.uri() + Character.MIN_VALUE);
   }
 
   @Override

@@ -8,13 +8,14 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.storage.BoundedRead;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public final class StagingReader {
 
   /** Bounds the stored size of the fragment records that are in memory at one time. */
   private static final int RECORD_BUDGET_BYTES = 16 << 20;
+
+  /** The part of the budget that a read reserves unless records are known to be larger. */
+  private static final int MINIMUM_RESERVATION_BYTES = RECORD_BUDGET_BYTES / REQUEST_CONCURRENCY;
 
   /**
    * Ranges that are read together. A range is encoded by one thread at a time, so this many cores
@@ -122,6 +126,7 @@ public final class StagingReader {
       Consumer<Fragment> consumer) {
     int[] batchIndexes = interleaveRanges(indexes);
     Semaphore budget = new Semaphore(RECORD_BUDGET_BYTES, true);
+    AtomicInteger latestSizeBytes = new AtomicInteger();
     getSmallRequestParallelism(job)
         .forEachIndex(
             batchIndexes.length,
@@ -131,18 +136,47 @@ public final class StagingReader {
               Location location =
                   job.getStageLayout(job.getPlan().getStageIndex(batchIndex))
                       .getFragmentRecord(batchIndex, generation);
-              // A record of many files and columns has megabytes, so its size must be known first.
-              Optional<ObjectInfo> info = job.getTable().getStore().headObject(location);
-              if (info.isPresent()) {
-                int permitCount = (int) Math.min(RECORD_BUDGET_BYTES, info.get().sizeBytes());
-                budget.acquireUninterruptibly(permitCount);
-                try {
-                  job.findFragment(batchIndex, generation).ifPresent(consumer);
-                } finally {
-                  budget.release(permitCount);
-                }
-              }
+              readFragment(location, budget, latestSizeBytes, consumer);
             });
+  }
+
+  /**
+   * Reserves memory before a record's size is known, by an estimate from the latest record. A
+   * record of many files and columns has megabytes; one that exceeds its reservation is read again.
+   */
+  private void readFragment(
+      Location location,
+      Semaphore budget,
+      AtomicInteger latestSizeBytes,
+      Consumer<Fragment> consumer) {
+    ObjectStore store = job.getTable().getStore();
+    long requiredBytes = Math.max(MINIMUM_RESERVATION_BYTES, latestSizeBytes.get() * 5L / 4);
+    while (true) {
+      int permitCount = (int) Math.min(RECORD_BUDGET_BYTES, requiredBytes);
+      budget.acquireUninterruptibly(permitCount);
+      try {
+        // A read that holds the whole budget runs alone, and accepts any size.
+        BoundedRead read =
+            store
+                .getBoundedObject(
+                    location, permitCount < RECORD_BUDGET_BYTES ? permitCount : Integer.MAX_VALUE)
+                .orElse(null);
+        if (read == null) {
+          // Otherwise one large record would limit the concurrency of all reads of absent ones.
+          latestSizeBytes.set(0);
+          return;
+        }
+        requiredBytes = read.sizeBytes();
+        latestSizeBytes.set((int) Math.min(RECORD_BUDGET_BYTES, requiredBytes));
+        byte[] content = read.content();
+        if (content != null) {
+          consumer.accept(Job.decodeFragment(content, location));
+          return;
+        }
+      } finally {
+        budget.release(permitCount);
+      }
+    }
   }
 
   private int[] interleaveRanges(BitSet indexes) {

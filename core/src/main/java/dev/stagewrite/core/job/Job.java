@@ -306,8 +306,16 @@ public final class Job {
   public Optional<Fragment> findFragment(int batchIndex, @Nullable String generation) {
     Location location =
         getStageLayout(plan.getStageIndex(batchIndex)).getFragmentRecord(batchIndex, generation);
+    return table
+        .getStore()
+        .getObject(location)
+        .map(object -> decodeFragment(object.content(), location));
+  }
+
+  /** Decodes the stored record at {@code location}; throws CORRUPT_DATA if it is damaged. */
+  public static Fragment decodeFragment(byte[] content, Location location) {
     try {
-      return Fragment.FORMAT.findRecord(table.getStore(), location);
+      return Fragment.FORMAT.decodeRecord(content, location);
     } catch (StagewriteException e) {
       throw e.getCode() == ErrorCode.CORRUPT_DATA
           ? new StagewriteException(e.getCode(), e.getMessage() + ". " + RESTART_ADVICE, e)

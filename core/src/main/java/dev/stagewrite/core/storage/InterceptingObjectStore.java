@@ -34,6 +34,12 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<BoundedRead> getBoundedObject(Location location, int limitBytes) {
+    return intercept(
+        Operation.GET, location, store -> store.getBoundedObject(location, limitBytes));
+  }
+
+  @Override
   public Optional<ObjectInfo> headObject(Location location) {
     return intercept(Operation.HEAD, location, store -> store.headObject(location));
   }

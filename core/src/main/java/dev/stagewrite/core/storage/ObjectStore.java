@@ -39,6 +39,21 @@ public interface ObjectStore {
   /** Reads a whole object, or returns empty if it does not exist. */
   Optional<StoredObject> getObject(Location location);
 
+  /**
+   * Returns an object's size and, if that is at most {@code limitBytes}, its content. Returns empty
+   * if it does not exist. A remote store sends one request, and may transfer a larger object
+   * without retaining it.
+   */
+  default Optional<BoundedRead> getBoundedObject(Location location, int limitBytes) {
+    return headObject(location)
+        .flatMap(
+            info ->
+                info.sizeBytes() > limitBytes
+                    ? Optional.of(new BoundedRead(info.sizeBytes(), null))
+                    : getObject(location)
+                        .map(object -> BoundedRead.of(object.content(), limitBytes)));
+  }
+
   /** Returns an object's size and ETag, or empty if it does not exist. */
   Optional<ObjectInfo> headObject(Location location);
 

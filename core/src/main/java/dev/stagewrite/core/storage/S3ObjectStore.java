@@ -49,15 +49,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public Optional<StoredObject> getObject(Location location) {
-    if (location.getKey().isEmpty()) {
-      return Optional.empty();
-    }
-    return transport.sendCall(
-        S3Call.ofObject("GET", location)
-            .setHeader(
-                "x-amz-checksum-mode",
-                settings.checksum() == UploadChecksum.CRC32C ? "ENABLED" : null)
-            .expectStatuses(404),
+    return requestWholeObject(
+        location,
         (response, body) -> {
           long sizeBytes = response.getEntity().getContentLength();
           StorageErrors.checkReadableAtOnce(location, sizeBytes);
@@ -68,6 +61,33 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           verifyChecksum(response, content);
           return new StoredObject(content, getHeader(response, "ETag"));
         });
+  }
+
+  @Override
+  public Optional<BoundedRead> getBoundedObject(Location location, int limitBytes) {
+    return requestWholeObject(
+        location,
+        (response, body) -> {
+          BoundedRead read = BoundedRead.readBody(body, limitBytes);
+          byte[] content = read.content();
+          if (content != null) {
+            verifyChecksum(response, content);
+          }
+          return read;
+        });
+  }
+
+  private <T> Optional<T> requestWholeObject(Location location, S3Call.ResponseReader<T> reader) {
+    if (location.getKey().isEmpty()) {
+      return Optional.empty();
+    }
+    return transport.sendCall(
+        S3Call.ofObject("GET", location)
+            .setHeader(
+                "x-amz-checksum-mode",
+                settings.checksum() == UploadChecksum.CRC32C ? "ENABLED" : null)
+            .expectStatuses(404),
+        reader);
   }
 
   /** A value that ends in "-N" is the checksum of a multipart object's part checksums. */

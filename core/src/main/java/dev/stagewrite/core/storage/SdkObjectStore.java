@@ -47,6 +47,21 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public Optional<StoredObject> getObject(Location location) {
+    return requestWholeObject(
+        location,
+        (response, body) -> {
+          StorageErrors.checkReadableAtOnce(
+              location, Objects.requireNonNullElse(response.contentLength(), 0L));
+          return new StoredObject(body.readAllBytes(), requireEtag(response.eTag()));
+        });
+  }
+
+  @Override
+  public Optional<BoundedRead> getBoundedObject(Location location, int limitBytes) {
+    return requestWholeObject(location, (response, body) -> BoundedRead.readBody(body, limitBytes));
+  }
+
+  private <T> Optional<T> requestWholeObject(Location location, BodyReader<T> reader) {
     if (location.getKey().isEmpty()) {
       return Optional.empty();
     }
@@ -56,15 +71,7 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
                 settings.checksum() == S3Settings.UploadChecksum.CRC32C
                     ? ChecksumMode.ENABLED
                     : null);
-    return requestObject(
-        location,
-        request,
-        Set.of(404),
-        (response, body) -> {
-          StorageErrors.checkReadableAtOnce(
-              location, Objects.requireNonNullElse(response.contentLength(), 0L));
-          return new StoredObject(body.readAllBytes(), requireEtag(response.eTag()));
-        });
+    return requestObject(location, request, Set.of(404), reader);
   }
 
   @Override

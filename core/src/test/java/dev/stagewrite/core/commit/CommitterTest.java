@@ -20,7 +20,7 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.StagedFile;
-import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.BoundedRead;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -36,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -216,8 +217,7 @@ class CommitterTest {
     Committer successor = new Committer(job);
     successor.recoverStartedRanges();
     assertThat(successor.getMissingIndexes()).isEqualTo(predecessor.getMissingIndexes());
-    // The size of each of the 1,499 records outside the finished range takes one more request.
-    assertThat(requests.size() - 1499).isLessThan(4000);
+    assertThat(requests.size()).isLessThan(4000);
   }
 
   @Test
@@ -234,13 +234,15 @@ class CommitterTest {
         fixture
             .openHandle(
                 (operation, location, request) -> {
-                  if (operation == InterceptingObjectStore.Operation.GET
-                      && location.uri().contains("/fragments/")) {
+                  Object result = request.get();
+                  if (result instanceof Optional<?> optional
+                      && optional.orElse(null) instanceof BoundedRead read
+                      && read.content() != null) {
                     peakReadCount.accumulateAndGet(readCount.incrementAndGet(), Math::max);
                     Sleeper.SYSTEM.sleep(Duration.ofMillis(50));
                     readCount.decrementAndGet();
                   }
-                  return request.get();
+                  return result;
                 })
             .getStore();
     Committer successor =

@@ -66,6 +66,23 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  void returnsContentOfBoundedReadOnlyWithinLimit() {
+    int limitBytes = 20_000;
+    assertThat(getStore().getBoundedObject(getRoot().resolve("missing"), limitBytes)).isEmpty();
+    for (int sizeBytes : List.of(0, 1, limitBytes, limitBytes + 1, 1 << 20)) {
+      Location location = getRoot().resolve("object-" + sizeBytes);
+      byte[] content = generateBytes(sizeBytes);
+      getStore().putObject(location, Payload.of(content), WriteCondition.NONE);
+      assertThat(getStore().getBoundedObject(location, limitBytes))
+          .hasValueSatisfying(
+              read -> {
+                assertThat(read.sizeBytes()).isEqualTo(sizeBytes);
+                assertThat(read.content()).isEqualTo(sizeBytes <= limitBytes ? content : null);
+              });
+    }
+  }
+
+  @Test
   void returnsEmptyForMissingObjectsAndPrefixes() {
     putText("directory/object", "text", WriteCondition.NONE);
     for (String name : List.of("missing", "directory", "directory/object/below")) {
