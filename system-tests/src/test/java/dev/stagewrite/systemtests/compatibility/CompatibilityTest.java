@@ -13,8 +13,10 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.adaptive.StageResolver;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.store.StoreNode;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -103,16 +106,28 @@ class CompatibilityTest {
 
       if (!RELEASES_WITHOUT_GROUPED_JOBS.contains(release.getFileName().toString())) {
         finishGroupedJob(environment, "key-ranges", 2000, 1);
-        finishGroupedJob(environment, "exchange-mapping", 7, 1, 2, 3);
+        finishGroupedJob(environment, "exchange-mapping", 7, 1);
         finishGroupedJob(environment, "exchange-reducing", 7, 3);
+      }
+      if (!release.getFileName().toString().startsWith("0.1.")) {
+        Location ranks = Location.of("warehouse", "ranks");
+        finishJob(Table.at(environment, ranks), 3);
+        assertThat(
+                new TableQuery(environment)
+                    .runQuery(
+                        ranks,
+                        2L,
+                        "SELECT count(*) AS row_count, bool_and(weight = id // 7 + 1) AS is_ranked FROM t")
+                    .rows())
+            .containsExactly(Map.of("row_count", 8000L, "is_ranked", true));
       }
     }
   }
 
   private static void finishGroupedJob(
-      Environment environment, String tableName, long groupCount, int... missingIndexes) {
+      Environment environment, String tableName, long groupCount, int stagedCount) {
     Location location = Location.of("warehouse", tableName);
-    finishJob(Table.at(environment, location), missingIndexes);
+    finishJob(Table.at(environment, location), stagedCount);
     assertThat(
             new TableQuery(environment)
                 .runQuery(
@@ -123,16 +138,21 @@ class CompatibilityTest {
         .containsExactly(Map.of("row_count", groupCount, "weight", 8000L * 7999 / 2));
   }
 
-  private static void finishJob(Table table, int... missingIndexes) {
+  private static void finishJob(Table table, int stagedCount) {
     Job job = Job.load(table, "unfinished");
     Committer committer = new Committer(job);
     committer.recoverProgress();
-    assertThat(committer.getMissingIndexes().stream().toArray()).containsExactly(missingIndexes);
+    assertThat(committer.getMissingIndexes().nextSetBit(0)).isEqualTo(stagedCount);
     try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
-      for (int batchIndex : missingIndexes) {
-        runner.runBatch(batchIndex, () -> {});
+      for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
+        int firstIndex = job.getPlan().stages().get(stageIndex).firstBatchIndex();
+        IntStream.range(
+                Math.max(firstIndex, stagedCount),
+                firstIndex + new StageResolver(job).resolveStage(stageIndex))
+            .forEach(batchIndex -> runner.runBatch(batchIndex, () -> {}));
       }
     }
+    CheckRunner.enableChecks(job, committer, new TableQuery(table.getEnvironment()), null);
     long version = committer.commitJob().version();
     assertThat(
             new TableVerifier(table.getEnvironment())
