@@ -33,9 +33,11 @@ final class Authenticator implements Handler<RoutingContext> {
     String path;
     try {
       path = context.normalizedPath();
+      // Decodes the query, which would otherwise fail in a route.
+      context.request().params();
     } catch (IllegalArgumentException e) {
       NodeServer.sendFailure(
-          context, StagewriteException.ofInvalidInput("The path has an invalid percent escape"));
+          context, StagewriteException.ofInvalidInput("The URL has an invalid percent escape"));
       return;
     }
     boolean isCatalog = path.startsWith(CatalogRoutes.PATH_PREFIX);

@@ -314,12 +314,14 @@ class CoordinatorServerTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "/api/v1/progress|{}",
-        "/api/v1/submit|{\"shouldCommit\":true}",
-        "/api/v1/explain|{\"targetFileSizeBytes\":1}",
-        "/v1/%zz|{}"
+        "POST /api/v1/progress|{}",
+        "POST /api/v1/submit|{\"shouldCommit\":true}",
+        "POST /api/v1/explain|{\"targetFileSizeBytes\":1}",
+        "POST /v1/%zz|{}",
+        "GET /job.json?table=%zz|{}",
+        "GET /history.json?table=%|{}"
       })
-  void answersMalformedRequestWithStatus400(String path, String body) throws IOException {
+  void answersMalformedRequestWithStatus400(String methodAndPath, String body) throws IOException {
     cluster.startCoordinator();
     URI endpoint = URI.create(String.valueOf(cluster.getEndpoints().get(0)));
     // The JDK's client refuses to send an invalid escape.
@@ -329,7 +331,7 @@ class CoordinatorServerTest {
           .write(
               String.join(
                       "\r\n",
-                      "POST " + path + " HTTP/1.1",
+                      methodAndPath + " HTTP/1.1",
                       "Host: localhost",
                       "Connection: close",
                       "Authorization: Bearer " + TOKEN,
