@@ -95,3 +95,43 @@ fault needed a valid token. `PeerPortTest` repeats the main cases in one process
   catalog takes literally, as RFC 3986 does.
 - Proxies, redirects and buckets of two regions are not supported. A 409 or `NoSuchUpload` on a
   completion does not restart the upload; the batch is run again.
+
+## Second check: version 3, corrections and catalogs (0.2.0)
+
+Sources: apache/iceberg at f7ea01160a. Opened: the sections of `format/spec.md` on row lineage, row id and sequence number
+inheritance, sorting and deletion vectors; `updateTable` and `LoadTableResult` of the OpenAPI file; `ManifestReader`,
+`TableMetadata.Builder`, `ErrorHandlers` and `ContentFileUtil`. For S3, excerpts of AWS's pages on conditional writes.
+
+The first guess was that row ids would collide after an upgrade or a merge of manifests. They did not. The faults were again in
+what other engines had put into a table.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| An upsert that added a column removed the table's `identifier-field-ids`, by which other engines upsert | Every new schema was built from the columns alone | The commit keeps them, and a SQL overwrite keeps them required |
+| An overwrite removed column comments and defaults (by reading) | It took only the id from the table's field | It starts from the table's field |
+| Spark's version 2 position delete files stayed after their data files were rewritten. No row was wrong | They name the data file only in their bounds | `ContentFileUtil` finds it |
+| `scan-planning-mode=server`, which a client must obey, was ignored (by reading) | | Refused |
+| A wrong catalog path or a malformed `rest.*` value was not reported as invalid input | | Exit code 2 |
+| An invalid percent escape in a query string gave status 500 | Only the path was validated | 400 |
+
+No fault, in runs by hand on tables of up to 109 rows:
+
+- Spark 4.1.3 read a version 3 table after an upgrade within an upsert, nine concurrent appends, a delete, a sorted compaction, a
+  rollback to a version 2 snapshot and an append. Counts and sums were right, and row ids were unique. A tracked row kept its id and
+  sequence number until its file was rewritten. pyiceberg 0.11.1 read the right count from all 14 snapshots.
+- In a catalog table, Spark's position deletes, deletion vectors, `UPDATE`, `rewrite_manifests` and `rewrite_data_files` alternated with
+  our corrections. Spark's branch survived an overwrite and `gc`.
+- pyiceberg read nanosecond values exactly. The bucket of the specification's `timestamptz_ns` example and the hour of -1 ns were right.
+- Rewrites kept nested nanoseconds, `fixed`, an initial default, and a sort order with a transform, also after a partition column was
+  dropped. A delete from a table with a `variant` column was refused.
+
+No fault, by reading: the scopes and sequence numbers of equality deletes; the explicit sequence numbers of existing and deleted
+entries; the commit's requirements; 500, 502 and 504 as unknown outcomes; S3's 409 and 412 on conditional writes. Nothing ran against AWS.
+
+Left:
+
+- A rewrite gives unchanged rows new row ids. The specification lets an engine model a change as a delete and an insert, but says that
+  a moved row should keep its id. That needs two hidden columns in the scan, the exchanges and the encoder.
+- Sorted files have `sort_order_id` 0, so readers cannot rely on their order.
+- `total-files-size` still counts removed delete files. A full overwrite drops delete manifests without listing their entries.
+- A table's own `token` and `read-restrictions` are ignored. Iceberg 1.12.0's `LoadTableResponse` does not expose the latter.

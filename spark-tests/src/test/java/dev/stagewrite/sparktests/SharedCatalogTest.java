@@ -160,6 +160,8 @@ final class SharedCatalogTest {
   private void assertRows(String expectedSql) {
     assertThat(collectSortedJson(spark.table("billing.invoices")))
         .isEqualTo(collectSortedJson(spark.sql(expectedSql)));
+    assertThat(spark.sql("SELECT count(DISTINCT _row_id) FROM billing.invoices").first().getLong(0))
+        .isEqualTo(spark.sql(expectedSql).count());
   }
 
   private void runCommand(String... arguments) throws Exception {

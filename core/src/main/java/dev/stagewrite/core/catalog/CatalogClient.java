@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
@@ -23,6 +24,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.ErrorHandlers;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTClient;
@@ -34,6 +36,7 @@ import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,12 @@ public final class CatalogClient {
    */
   public Optional<LoadTableResponse> findTable(Location table) {
     Optional<LoadTableResponse> response = requestTable(table);
+    if (response.isPresent()
+        && "server".equalsIgnoreCase(response.get().config().get("scan-planning-mode"))) {
+      throw StagewriteException.ofInvalidInput(
+          "Catalog '%s' requires scan-planning-mode=server for %s; only client is supported",
+          name, table);
+    }
     response
         .map(VendedCredentials::findGrants)
         .orElse(Map.of())
@@ -179,6 +188,9 @@ public final class CatalogClient {
   }
 
   private static ErrorCode classifyFailure(RuntimeException failure) {
+    if (failure instanceof StagewriteException classified) {
+      return classified.getCode();
+    }
     if (failure instanceof CommitFailedException) {
       return ErrorCode.CONFLICT;
     }
@@ -195,9 +207,11 @@ public final class CatalogClient {
 
   private synchronized Connection openConnection() {
     if (connection == null) {
-      AuthManager authentication = AuthManagers.loadAuthManager(name, properties);
-      try (RESTClient initialClient = createHttpClient(properties);
-          AuthSession session = authentication.initSession(initialClient, properties)) {
+      AuthManager authentication =
+          applyProperties(() -> AuthManagers.loadAuthManager(name, properties));
+      try (RESTClient initialClient = applyProperties(() -> createHttpClient(properties));
+          AuthSession session =
+              applyProperties(() -> authentication.initSession(initialClient, properties))) {
         Map<String, String> merged =
             initialClient
                 .withAuthSession(session)
@@ -208,7 +222,7 @@ public final class CatalogClient {
                         .orElse(Map.of()),
                     ConfigResponse.class,
                     Map.of(),
-                    ErrorHandlers.configErrorHandler())
+                    new ConfigErrorHandler())
                 .merge(properties);
         RESTClient client = createHttpClient(merged);
         connection =
@@ -224,6 +238,42 @@ public final class CatalogClient {
       }
     }
     return connection;
+  }
+
+  /** Reports a property that Iceberg refuses in {@code factory} as invalid input. */
+  private <T> T applyProperties(Supplier<T> factory) {
+    try {
+      return factory.get();
+    } catch (IllegalArgumentException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "A property %s.* in the file that %s names is invalid: %s"
+              .formatted(name, Catalogs.FILE_VARIABLE, e),
+          e);
+    }
+  }
+
+  /**
+   * Every catalog serves its configuration, so status 400 or 404 means a wrong address or
+   * warehouse.
+   */
+  private final class ConfigErrorHandler extends ErrorHandler {
+    private final ErrorHandler delegate = (ErrorHandler) ErrorHandlers.configErrorHandler();
+
+    @Override
+    public ErrorResponse parseResponse(int code, String json) {
+      return delegate.parseResponse(code, json);
+    }
+
+    @Override
+    public void accept(ErrorResponse error) {
+      if (error.code() == 400 || error.code() == 404) {
+        throw StagewriteException.ofInvalidInput(
+            "GET v1/config returned HTTP %d; check %s.uri and %s.warehouse: %s",
+            error.code(), name, name, error.message());
+      }
+      delegate.accept(error);
+    }
   }
 
   private static RESTClient createHttpClient(Map<String, String> settings) {

@@ -35,9 +35,24 @@ final class DefinitionChecker {
   static Schema reconcileSchema(Job job, TableMetadata metadata) {
     DefinitionChecker checker = new DefinitionChecker(job, metadata);
     checker.checkSpec();
-    return job.getPlan().mode() == WriteMode.OVERWRITE
-        ? checker.checkReplacement()
-        : checker.chooseWiderSchema();
+    return checker.keepIdentifierFields(
+        job.getPlan().mode() == WriteMode.OVERWRITE
+            ? checker.checkReplacement()
+            : checker.chooseWiderSchema());
+  }
+
+  /**
+   * Returns {@code schema} with the table's identifier fields, by which other engines upsert,
+   * unless one of them is missing or nullable in it.
+   */
+  private Schema keepIdentifierFields(Schema schema) {
+    Set<Integer> identifierIds = metadata.schema().identifierFieldIds();
+    boolean areRequired =
+        getFieldIds(TypeUtil.select(metadata.schema(), identifierIds)).stream()
+            .allMatch(id -> schema.findField(id) != null && schema.findField(id).isRequired());
+    return areRequired && !identifierIds.isEmpty()
+        ? new Schema(schema.schemaId(), schema.columns(), identifierIds)
+        : schema;
   }
 
   private Schema checkReplacement() {

@@ -20,6 +20,7 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.util.ContentFileUtil;
 
 /**
  * Carries another engine's delete manifests into a new version, without the delete files that refer
@@ -35,9 +36,10 @@ record DeleteFileRemover(
     }
     Table table = job.getTable();
     Predicate<DeleteFile> isRemoved =
-        file ->
-            file.referencedDataFile() != null
-                && removedDataFiles.contains(file.referencedDataFile());
+        file -> {
+          String dataFile = ContentFileUtil.referencedDataFileLocation(file);
+          return dataFile != null && removedDataFiles.contains(dataFile);
+        };
     try (ManifestReader<DeleteFile> reader =
         ManifestFiles.readDeleteManifest(manifest, table.getFileIo(), metadata.specsById())) {
       List<DeleteFile> files = new ArrayList<>();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -21,22 +22,30 @@ public final class SchemaAssigner {
   private final boolean isOverwrite;
   private final boolean checksNulls;
   private final List<String> differences = new ArrayList<>();
+
+  /** The ids of the table's identifier fields, and of the structs that contain them. */
+  private final Set<Integer> identifierIds;
+
   private int lastFieldId;
 
-  private SchemaAssigner(boolean isOverwrite, boolean checksNulls, int lastFieldId) {
+  private SchemaAssigner(boolean isOverwrite, boolean checksNulls, TableMetadata metadata) {
     this.checksNulls = checksNulls;
     this.isOverwrite = isOverwrite;
-    this.lastFieldId = lastFieldId;
+    this.lastFieldId = metadata.lastColumnId();
+    this.identifierIds =
+        TypeUtil.select(metadata.schema(), metadata.schema().identifierFieldIds())
+            .idToName()
+            .keySet();
   }
 
   /**
    * Returns the table's definition after the job. Writers match its columns by name, ignoring case,
    * and convert values to its types.
    *
-   * <p>An overwrite takes the order and types of {@code columns}; a column keeps its id unless its
-   * type changes other than by widening. The other modes keep the table's order, may add nullable
-   * columns and widen types. They ignore the case of names, keep the table's type where {@link
-   * NumberConverter} applies, and refuse any other difference.
+   * <p>An overwrite takes the order and types of {@code columns}; a column keeps its id, comment
+   * and defaults unless its type changes other than by widening. The other modes keep the table's
+   * order, may add nullable columns and widen types. They ignore the case of names, keep the
+   * table's type where {@link NumberConverter} applies, and refuse any other difference.
    *
    * <p>In every mode, a column of type {@code unknown}, which is an untyped NULL, takes the table's
    * type, or {@code int} if the table lacks it.
@@ -52,7 +61,7 @@ public final class SchemaAssigner {
 
   /**
    * As above. With {@code checksNulls}, the writer refuses a NULL in a required column, so a
-   * nullable column may be written to one.
+   * nullable column may be written to one, and an overwrite keeps identifier fields required.
    */
   public static TableDefinition assignDefinition(
       Schema columns,
@@ -99,7 +108,7 @@ public final class SchemaAssigner {
       return metadata.schema();
     }
     SchemaAssigner assigner =
-        new SchemaAssigner(mode == WriteMode.OVERWRITE, checksNulls, metadata.lastColumnId());
+        new SchemaAssigner(mode == WriteMode.OVERWRITE, checksNulls, metadata);
     Types.StructType struct =
         assigner.mergeStruct("", metadata.schema().asStruct(), columns.asStruct());
     if (!assigner.differences.isEmpty()) {
@@ -160,7 +169,12 @@ public final class SchemaAssigner {
     if (isOverwrite) {
       return type == null
           ? createField(output)
-          : Types.NestedField.from(output).withId(table.fieldId()).ofType(type).build();
+          : Types.NestedField.from(table)
+              .ofType(type)
+              .isOptional(
+                  output.isOptional() && !(checksNulls && identifierIds.contains(table.fieldId())))
+              .withDoc(output.doc() != null ? output.doc() : table.doc())
+              .build();
     }
     if (type == null) {
       differences.add(

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.FileMetadata;
@@ -57,18 +58,23 @@ record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier ident
 
   /** In a partitioned table, {@code dataFile} must be in the partition eu. */
   void addDeleteFile(Location dataFile) {
+    addDeleteFile(builder -> builder.withReferencedDataFile(dataFile.uri()));
+  }
+
+  /** {@code setDataFile} identifies the data file whose rows are deleted. */
+  void addDeleteFile(UnaryOperator<FileMetadata.Builder> setDataFile) {
     changeTable(
         table ->
             table
                 .newRowDelta()
                 .addDeletes(
-                    FileMetadata.deleteFileBuilder(table.spec())
+                    setDataFile
+                        .apply(FileMetadata.deleteFileBuilder(table.spec()))
                         .ofPositionDeletes()
                         .withPartitionPath(table.spec().isPartitioned() ? "region=eu" : "")
                         .withPath(table.location() + "/data/" + UUID.randomUUID() + ".parquet")
                         .withFileSizeInBytes(1)
                         .withRecordCount(1)
-                        .withReferencedDataFile(dataFile.uri())
                         .build())
                 .commit());
   }
