@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
@@ -14,9 +15,16 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.IdleConnectionEvictor;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
@@ -32,7 +40,13 @@ import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ranges of the objects on other workers' disks. Thread-safe. */
+/**
+ * Reads ranges of the objects on other workers' disks. Thread-safe.
+ *
+ * <p>Taking an overloaded worker for a lost one adds recomputation to the load. So the requests in
+ * flight are bounded, and the timeout doubles whenever a worker answers after its data was declared
+ * lost.
+ */
 final class WorkerClient {
 
   /** Rule 16: a single copy that is unreachable for this long is lost. */
@@ -45,17 +59,37 @@ final class WorkerClient {
   private static final Duration LOSS_MEMORY = Duration.ofSeconds(10);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final int MAXIMUM_CONNECTIONS_PER_WORKER = 1024;
+  private static final Duration EXTENSION_MEMORY = Duration.ofMinutes(10);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int MAXIMUM_REQUESTS = 16 * CORE_COUNT;
+  static final int MAXIMUM_REQUESTS_PER_WORKER = 2 * CORE_COUNT;
+
+  private record Peer(Semaphore permits, AtomicLong answeredAtNanos) {}
 
   private final String token;
   private final CloseableHttpClient client;
-  private final Cache<WorkerAddress, AtomicLong> answeredAtNanos =
+  private final Duration initialTimeout;
+  private final Semaphore permits = new Semaphore(MAXIMUM_REQUESTS);
+  private final Executor probeExecutor =
+      Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-probe"));
+
+  /** The timeout that each worker's late answer asks for. */
+  private final Cache<WorkerAddress, Duration> extendedTimeouts =
+      Caffeine.newBuilder().expireAfterWrite(EXTENSION_MEMORY).build();
+
+  private final Cache<WorkerAddress, Peer> peers =
       Caffeine.newBuilder().expireAfterAccess(BUSY_TIMEOUT).build();
   private final Cache<WorkerAddress, String> losses =
       Caffeine.newBuilder().expireAfterWrite(LOSS_MEMORY).build();
 
   WorkerClient(String token, boolean usesTls, @Nullable Path trustedCertificates) {
+    this(token, usesTls, trustedCertificates, LOSS_TIMEOUT);
+  }
+
+  WorkerClient(
+      String token, boolean usesTls, @Nullable Path trustedCertificates, Duration initialTimeout) {
     this.token = token;
+    this.initialTimeout = initialTimeout;
     TlsSocketStrategy tls =
         usesTls
             ? new DefaultClientTlsStrategy(TlsContexts.createContext(trustedCertificates))
@@ -68,7 +102,7 @@ final class WorkerClient {
             PoolReusePolicy.LIFO,
             null,
             null);
-    connections.setDefaultMaxPerRoute(MAXIMUM_CONNECTIONS_PER_WORKER);
+    connections.setDefaultMaxPerRoute(MAXIMUM_REQUESTS);
     connections.setDefaultSocketConfig(
         SocketConfig.custom().setSoTimeout(Timeout.of(LOSS_TIMEOUT)).build());
     connections.setDefaultConnectionConfig(
@@ -93,17 +127,70 @@ final class WorkerClient {
       long length,
       RangeSink sink,
       Runnable reportUnreachable) {
+    Peer peer =
+        requireNonNull(
+            peers.get(
+                holder,
+                unused ->
+                    new Peer(
+                        new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
+                        new AtomicLong(System.nanoTime()))));
+    runWithPermit(
+        peer.permits(),
+        () ->
+            runWithPermit(
+                permits,
+                () ->
+                    repeatRequest(
+                        holder,
+                        peer.answeredAtNanos(),
+                        location,
+                        offset,
+                        length,
+                        sink,
+                        reportUnreachable)));
+  }
+
+  /** Returns how long a worker may be silent before its objects are lost. */
+  Duration getLossTimeout() {
+    return extendedTimeouts.asMap().values().stream()
+        .max(Comparator.naturalOrder())
+        .orElse(initialTimeout);
+  }
+
+  private static void runWithPermit(Semaphore semaphore, Runnable action) {
+    try {
+      semaphore.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StagewriteException(ErrorCode.FAILURE, "Reading exchange data was interrupted", e);
+    }
+    try {
+      action.run();
+    } finally {
+      semaphore.release();
+    }
+  }
+
+  private void repeatRequest(
+      WorkerAddress holder,
+      AtomicLong answeredAt,
+      Location location,
+      long offset,
+      long length,
+      RangeSink sink,
+      Runnable reportUnreachable) {
     long startNanos = System.nanoTime();
-    AtomicLong answeredAt =
-        requireNonNull(answeredAtNanos.get(holder, unused -> new AtomicLong(startNanos)));
     String cause = losses.getIfPresent(holder);
     while (cause == null) {
+      Duration timeout = getLossTimeout();
       try {
         requestRange(
             holder,
             location,
             offset,
             length,
+            timeout,
             (position, data) -> {
               answeredAt.set(System.nanoTime());
               sink.write(position, data);
@@ -114,10 +201,11 @@ final class WorkerClient {
         long silentNanos = Math.min(elapsedNanos, System.nanoTime() - answeredAt.get());
         // A closed port means that the worker has exited, and its files with it.
         if (e instanceof ConnectException
-            || silentNanos >= LOSS_TIMEOUT.toNanos()
+            || silentNanos >= timeout.toNanos()
             || elapsedNanos >= BUSY_TIMEOUT.toNanos()) {
           cause = e.toString();
           if (losses.asMap().put(holder, cause) == null) {
+            probeExecutor.execute(() -> probeWorker(holder, location, timeout));
             reportUnreachable.run();
           }
         } else {
@@ -128,11 +216,30 @@ final class WorkerClient {
     throw createLostException(location, cause);
   }
 
+  private void probeWorker(WorkerAddress holder, Location location, Duration expiredTimeout) {
+    try {
+      requestRange(
+          holder, location, 0, 1, BUSY_TIMEOUT, (position, data) -> data.position(data.limit()));
+    } catch (IOException | StagewriteException e) {
+      // The worker is lost, as declared.
+      return;
+    }
+    losses.invalidate(holder);
+    extendedTimeouts.put(
+        holder, Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT)));
+  }
+
   private void requestRange(
-      WorkerAddress holder, Location location, long offset, long length, RangeSink sink)
+      WorkerAddress holder,
+      Location location,
+      long offset,
+      long length,
+      Duration timeout,
+      RangeSink sink)
       throws IOException {
     String path = ExchangeDirectory.formatFilePath(location);
     HttpGet request = new HttpGet(path);
+    request.setConfig(RequestConfig.custom().setResponseTimeout(Timeout.of(timeout)).build());
     request.addHeader("Authorization", ExchangeSignature.signPath(token, path));
     request.addHeader("Range", "bytes=" + offset + "-" + (offset + length - 1));
     client.execute(

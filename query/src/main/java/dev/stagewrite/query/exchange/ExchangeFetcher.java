@@ -1,5 +1,7 @@
 package dev.stagewrite.query.exchange;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
@@ -17,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a batch's segments from the objects of their producers to one local file. Thread-safe. */
 public final class ExchangeFetcher {
@@ -36,6 +40,10 @@ public final class ExchangeFetcher {
   private final ExchangeIndex index;
   private final Path scratchRoot;
   private final Set<Location> lostLocations = ConcurrentHashMap.newKeySet();
+
+  /** By lost location, so that the batches of a process read and verify each hint once. */
+  private final Cache<Location, @Nullable LocationHint> hints =
+      Caffeine.newBuilder().initialCapacity(1024).softValues().executor(Runnable::run).build();
 
   /** Keeps files that do not fit in memory below {@code scratchRoot}. */
   public ExchangeFetcher(Job job, ExchangeIndex index, Path scratchRoot) {
@@ -99,9 +107,15 @@ public final class ExchangeFetcher {
                 .filter(position -> isLost.test(objects.get(position)))
                 .boxed()
                 .toList(),
-            position ->
-                LocationHint.findReplacement(job, objects.get(position))
-                    .ifPresent(replacement -> objects.set(position, replacement)));
+            position -> {
+              ObjectRange lost = objects.get(position);
+              LocationHint hint =
+                  hints.get(
+                      lost.location(), unused -> LocationHint.findHint(job, lost).orElse(null));
+              if (hint != null) {
+                objects.set(position, hint.relocateRange(lost));
+              }
+            });
   }
 
   private FetchedExchange fetchObjects(
@@ -130,6 +144,9 @@ public final class ExchangeFetcher {
           StagePlan.WHOLE_SOURCE_LIMIT_BYTES);
     }
 
+    // Consumers start together. In one order, all of them would read from the same few workers.
+    List<Integer> positions = new ArrayList<>(IntStream.range(0, objects.size()).boxed().toList());
+    Collections.rotate(positions, environment.random().nextInt(positions.size()));
     try {
       ScratchFile file =
           writeFile(
@@ -138,8 +155,8 @@ public final class ExchangeFetcher {
                   environment
                       .parallelism()
                       .limitTo(REQUEST_CONCURRENCY)
-                      .forEachIndex(
-                          objects.size(),
+                      .forEach(
+                          positions,
                           position -> {
                             checkCancellation.run();
                             try {

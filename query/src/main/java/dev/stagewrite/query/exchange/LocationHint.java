@@ -40,8 +40,8 @@ public record LocationHint(Location location, ExchangeOutput output) {
     }
   }
 
-  /** Returns the same segments in the replacement of a lost object, if there is one. */
-  static Optional<ObjectRange> findReplacement(Job job, ObjectRange lost) {
+  /** Returns the hint of a lost object, if it names another object with the same rows. */
+  static Optional<LocationHint> findHint(Job job, ObjectRange lost) {
     Optional<LocationHint> hint;
     try {
       hint = FORMAT.findRecord(job.getTable().getStore(), getKey(job, lost.batchIndex()));
@@ -51,21 +51,22 @@ public record LocationHint(Location location, ExchangeOutput output) {
       }
       return Optional.empty();
     }
-    List<Segment> segments = lost.segments();
-    IndexRange indexes =
-        new IndexRange(segments.get(0).index(), segments.get(segments.size() - 1).index() + 1);
-    return hint.filter(
+    return hint.filter(found -> !found.location.equals(lost.location()))
+        .filter(
             found ->
                 job.findFragment(lost.batchIndex(), null)
                     .map(ExchangeOutput::of)
                     .filter(found.output::hasSameRows)
-                    .isPresent())
-        .map(
-            found ->
-                new ObjectRange(
-                    lost.batchIndex(),
-                    found.location,
-                    indexes.selectSegments(found.output.decodeSegments())));
+                    .isPresent());
+  }
+
+  /** Returns the segments of {@code lost} in its replacement. */
+  ObjectRange relocateRange(ObjectRange lost) {
+    List<Segment> segments = lost.segments();
+    IndexRange indexes =
+        new IndexRange(segments.get(0).index(), segments.get(segments.size() - 1).index() + 1);
+    return new ObjectRange(
+        lost.batchIndex(), location, indexes.selectSegments(output.decodeSegments()));
   }
 
   private static Location getKey(Job job, int batchIndex) {
