@@ -36,6 +36,9 @@ final class StagedFileChecker {
 
   private static final int MANIFEST_CONCURRENCY = 32;
 
+  /** Decoding manifests competes for CPU time with the recovery that started the check. */
+  private static final int BACKGROUND_MANIFEST_CONCURRENCY = 4;
+
   private final Job job;
   private final ObjectStore store;
   private final Parallelism parallelism;
@@ -71,13 +74,17 @@ final class StagedFileChecker {
 
   /** Checks the files of each adopted manifest that has not passed yet. */
   void checkAdoptedFiles() {
+    checkAdoptedFiles(MANIFEST_CONCURRENCY);
+  }
+
+  private void checkAdoptedFiles(int manifestConcurrency) {
     List<ManifestDescriptor> manifests = List.copyOf(uncheckedManifests.values());
     Supplier<long[]> listing =
         manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum() < LISTING_FILE_COUNT
             ? () -> new long[0]
             : parallelism.startTask(this::listFileHashes);
     parallelism
-        .limitTo(MANIFEST_CONCURRENCY)
+        .limitTo(manifestConcurrency)
         .forEach(
             manifests,
             manifest -> {
@@ -96,14 +103,14 @@ final class StagedFileChecker {
             });
   }
 
-  /** Starts {@link #checkAdoptedFiles} in the background. The commit repeats what fails there. */
+  /** Starts {@link #checkAdoptedFiles()} in the background. The commit repeats what fails there. */
   void startChecking() {
     parallelism
         .executor()
         .execute(
             () -> {
               try {
-                checkAdoptedFiles();
+                checkAdoptedFiles(BACKGROUND_MANIFEST_CONCURRENCY);
               } catch (StagewriteException e) {
                 LOGGER.warn(
                     "job={} has staged files that did not pass their check: {}",
