@@ -207,12 +207,18 @@ public final class Committer {
         });
   }
 
-  /** Writes the version that a commit on the current one would publish. It ignores conflicts. */
+  /**
+   * Writes the version that a commit on the current one would publish. It ignores the conflicts
+   * that another base version overrides, but not those of a rewrite (rule 18).
+   */
   public VersionChecker.Proposal proposeVersion() {
     List<RangeRecord> ranges = recovery.recoverAllRanges();
     CommitBase base =
         table.callWithHead(
             head -> CommitBase.read(job, stateMachine.readState(), head.orElse(null)));
+    if (job.getPlan().mode().isRewrite()) {
+      checkConflicts(ranges, base, job.getPlan().baseVersion());
+    }
     VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
     StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return writeProposal(candidate, base);
@@ -380,12 +386,7 @@ public final class Committer {
   private VersionBuilder.Candidate writeCandidate(
       List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
     timer.endPhase("read");
-    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
-      // The conflict check reads the key bounds from the job's own manifests.
-      StagingReader.getSmallRequestParallelism(job)
-          .forEach(collector.getPendingRequests(), Runnable::run);
-    }
-    new ConflictChecker(job, ranges, base).checkData(baseVersion);
+    checkConflicts(ranges, base, baseVersion);
     VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
     List<Runnable> requests = listRequests(candidate);
     TableHead head = base.head();
@@ -402,6 +403,15 @@ public final class Committer {
       timer.endPhase("check");
     }
     return candidate;
+  }
+
+  private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {
+    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
+      // The conflict check reads the key bounds from the job's own manifests.
+      StagingReader.getSmallRequestParallelism(job)
+          .forEach(collector.getPendingRequests(), Runnable::run);
+    }
+    new ConflictChecker(job, ranges, base).checkData(baseVersion);
   }
 
   private void recordResult(

@@ -99,6 +99,7 @@ class RewriteTest {
     commitRows("other", "eu:3");
     assertThat(compaction.commitJob().removedRowCount()).isZero();
     assertFailure(upsert::commitJob, CONFLICT, "no longer has");
+    assertFailure(upsert::proposeVersion, CONFLICT, "no longer has");
     assertThat(fixture.readRows()).containsExactly("eu:1", "eu:3", "us:2");
   }
 
