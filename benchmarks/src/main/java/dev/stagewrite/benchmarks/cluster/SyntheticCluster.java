@@ -34,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 
@@ -217,10 +218,11 @@ public final class SyntheticCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the CPU seconds that the running processes of a role have used. */
+  /** Returns the CPU seconds that the running processes of a role and their children have used. */
   public double sumCpuSeconds(String role) {
     return cluster.getNodes(role).stream()
         .flatMap(node -> node.findProcess().stream())
+        .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
         .mapToDouble(
             process ->
                 (double) process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000)
