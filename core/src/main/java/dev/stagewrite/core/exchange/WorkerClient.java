@@ -55,11 +55,13 @@ final class WorkerClient {
   /** How long a request is repeated at a worker that answers other requests. */
   private static final Duration BUSY_TIMEOUT = Duration.ofMinutes(1);
 
-  /** How long the other objects of an unreachable worker count as lost without a request. */
-  private static final Duration LOSS_MEMORY = Duration.ofSeconds(10);
+  /**
+   * How long the other objects of an unreachable worker count as lost, unless it answers a probe.
+   */
+  private static final Duration LOSS_MEMORY = Duration.ofMinutes(10);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration EXTENSION_MEMORY = Duration.ofMinutes(10);
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAXIMUM_REQUESTS = 16 * CORE_COUNT;
   static final int MAXIMUM_REQUESTS_PER_WORKER = 2 * CORE_COUNT;
@@ -75,7 +77,7 @@ final class WorkerClient {
 
   /** The timeout that each worker's late answer asks for. */
   private final Cache<WorkerAddress, Duration> extendedTimeouts =
-      Caffeine.newBuilder().expireAfterWrite(EXTENSION_MEMORY).build();
+      Caffeine.newBuilder().expireAfterWrite(LOSS_MEMORY).build();
 
   private final Cache<WorkerAddress, Peer> peers =
       Caffeine.newBuilder().expireAfterAccess(BUSY_TIMEOUT).build();
@@ -217,16 +219,22 @@ final class WorkerClient {
   }
 
   private void probeWorker(WorkerAddress holder, Location location, Duration expiredTimeout) {
-    try {
-      requestRange(
-          holder, location, 0, 1, BUSY_TIMEOUT, (position, data) -> data.position(data.limit()));
-    } catch (IOException | StagewriteException e) {
-      // The worker is lost, as declared.
-      return;
+    while (losses.getIfPresent(holder) != null) {
+      try {
+        requestRange(
+            holder, location, 0, 1, BUSY_TIMEOUT, (position, data) -> data.position(data.limit()));
+        losses.invalidate(holder);
+        extendedTimeouts.put(
+            holder, Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT)));
+        return;
+      } catch (StagewriteException e) {
+        // The port answers without this file, so reads of the others will not wait either.
+        losses.invalidate(holder);
+        return;
+      } catch (IOException e) {
+        Sleeper.SYSTEM.sleep(PROBE_DELAY);
+      }
     }
-    losses.invalidate(holder);
-    extendedTimeouts.put(
-        holder, Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT)));
   }
 
   private void requestRange(
