@@ -105,6 +105,11 @@ record JobEntry(
     return Optional.empty();
   }
 
+  /** Returns whether {@code other} differs only in that it commits what this submission stages. */
+  boolean isCommittedBy(JobEntry other) {
+    return other.optionsHash.equals(optionsHash) && other.shouldCommit && !shouldCommit;
+  }
+
   /** Refuses a submission that differs from this one. */
   void checkSameSubmission(JobEntry other) {
     if (!other.optionsHash.equals(optionsHash) || other.shouldCommit != shouldCommit) {

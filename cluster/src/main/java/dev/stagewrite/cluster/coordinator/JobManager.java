@@ -141,10 +141,14 @@ final class JobManager implements JobService {
     synchronized (jobs) {
       ManagedJob existing = jobs.get(entry.key());
       if (existing != null && existing.getState().isActive()) {
-        existing.getEntry().checkSameSubmission(entry);
-        // A restart that finds its job being planned is a resent request.
-        if (!submission.shouldRestart() || existing.getState() == LifecycleState.OPENING) {
-          return existing;
+        boolean isOpening = existing.getState() == LifecycleState.OPENING;
+        // A successor can resume a job that its predecessor has already reported as staged.
+        if (isOpening || !existing.getEntry().isCommittedBy(entry)) {
+          existing.getEntry().checkSameSubmission(entry);
+          // A restart that finds its job being planned is a resent request.
+          if (!submission.shouldRestart() || isOpening) {
+            return existing;
+          }
         }
         existing.stopJob();
       } else if (jobs.values().stream()

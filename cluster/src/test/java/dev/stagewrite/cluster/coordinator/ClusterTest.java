@@ -269,6 +269,20 @@ class ClusterTest {
   }
 
   @Test
+  void commitsJobThatIsStillRegisteredWithoutCommit() {
+    Coordinator coordinator = cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+    JobSubmission staging = new JobSubmission(submission.query(), false, submission.faults());
+    waitUntil(() -> coordinator.submitJob(staging).phase() == JobProgress.Phase.RUNNING);
+    coordinator.submitJob(submission);
+    assertThatThrownBy(() -> coordinator.submitJob(staging)).hasMessageContaining("other options");
+    cluster.startWorker(1);
+    assertThat(coordinator.followJob(submission.toKey(), progress -> {}).result().version())
+        .isEqualTo(1);
+    cluster.assertAllRowsOnce("result", 3);
+  }
+
+  @Test
   void noticesAbortByAnotherProcess() {
     Coordinator coordinator = cluster.startCoordinator();
     JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
