@@ -209,11 +209,75 @@ names: those on query classes, types, statistics, time zones, SQL's isolation, d
 `--older-than`, the 7-day abort, incomplete uploads, crashing batches, batches redone by a standby, Spark's shuffles, `verify`'s findings,
 linearizability of arbitrary keys, upload checksums, corrupt logs, credentials, stores that ignore conditions, and upgrades.
 
+## Stages, corrections and catalogs
+
+The load gained:
+
+- Two queries that number tied rows within a key, or within a group chosen by `random()`, and join that result with itself by number. They
+  equal the projection only if all batches read one numbering, so the checker needs no model of the choice.
+- A table whose exchange objects exceed 256 KiB, and one in Iceberg's REST server with two writers. That server got no fault.
+- Passing and failing `--check` options.
+- Jobs that are staged with an extra input file, and restarted without it.
+
+The test's own changes were reviewed. Rewrites had been exempted from P4, because a restart moves their base; they are now held to their last
+plan. Stage records may remain only with their plan, the pattern allows exactly one layout stage, and the simulation is back at 5,000 seeds.
+Requiring the same of profiles was a wrong guess: they remain for 7 days, as documented. The first row below ignores 425 such reports.
+
+Ten machines ran three stores, two coordinators, four workers of 2 cores and the driver.
+
+| Commit | Machines | Faults | Jobs | Whole-table reads | Zombie writes reported | Result |
+|---|---|---|---|---|---|---|
+| d83d0f7 | 10 | 32 | 592 | 8,397 | 15 | All rows right; 10 and 11 below |
+| 926d181, TLS and Spark, seed 2 | 1 | 14 | 226 | 2,844 | | No violation |
+| 722cc39, seed 3 | 1 | 14 | 190 | 3,202 | | All rows right; 12 below |
+| 722cc39 | 10 | 31 | 447 | 5,070 | 16 | No violation |
+
+10. **The coordinator never cleaned up a job of a catalog table.** Only its log showed it, because the `gc` loop did the work.
+11. **A conflicting rewrite with `--no-commit` and a check exited 6**, with a negative row count. It now reports the conflict.
+12. **After a failover, the run that should publish a staged job was refused.** The successor had resumed the `--no-commit` submission from
+    the registry. A submission that differs only by committing now replaces it.
+
+The separate machines did not run the fixes of 11 and 12.
+
+The next table gives the longest time between two commits on any table, in seconds. Without a fault it reached 5.5 and 8.3 s, so smaller
+differences mean little. In the two longest pauses of the first run, the exchange reads of a job with 1,103 producers timed out on the
+remaining stores, once before the fault began. The second run cut links with blackhole routes.
+
+| Fault | d83d0f7 | 722cc39 |
+|---|---|---|
+| Worker: killed, paused, isolated, clock | 1.5, 1.8, 2.0, 4.6 | 2.1, 2.5, 2.0, 1.9 |
+| Worker: empty, old, full disk | 5.0, 3.8, 2.1 | 2.6, 9.4, 6.0 |
+| All workers killed with their disks | 6.0 | 6.3 |
+| Power loss of workers | 3.2 (one) | 7.2 (all) |
+| Active coordinator: killed, paused, full disk, clock | 3.2, 8.9, 3.2, 1.9 | 3.1, 5.6, 3.9, 6.4 |
+| One coordinator isolated | 3.0 | 1.1 (the standby) |
+| Power loss of both coordinators | 8.9 | 8.3 |
+| Store: killed, paused, isolated, clock | 10.4, 3.8, 4.1, 4.1 | 2.4, 3.1, 2.4, 2.1 |
+| Store: empty, old, full disk | 12.9, 1.8, 2.8 | 3.7, 5.6, 1.4 |
+| Store: power loss | 6.8 | Not run |
+| A coordinator cut off from the workers, the stores, the driver | 3.8, 4.9, 2.0 | 5.5, 4.0, 2.1 |
+| Cut: workers from workers, store from store, driver from a store | 2.3, 7.8, 4.2 | 4.7, 6.4, 5.5 |
+| One worker, and for 6 s all workers, cut off from the stores | 3.8, 5.6 | 2.2; see the next row |
+| Power loss of all stores | About 130, until a disk was emptied | 23.6, of which 8 preceded it |
+
+The 130 s were the fault script's: it had restored an old disk without `sync`, so the power loss emptied that node's `format` file. The node
+refused to start and its peers waited for it, both as documented. Starting it on an empty directory lost nothing.
+
+## Upgrade from e666e59
+
+The release's own load ran on one machine while three stores, three workers and two coordinators were replaced in that order: 245 jobs and
+2,287 reads, with no wrong row, lost commit or missing file. The release's library then refused the new records, as the changelog says. Its
+five writers could therefore not resolve their conflicts, and the load was stopped without its audit. `gc` and `verify` passed on all four tables.
+
+Twenty jobs that the release had left open, five queries at four points each, finished on the upgraded cluster with the release's own rows.
+Its README commands, `parallel-shell.sh` and Java example work, the last also without recompiling. In the JSON of the table and `job` commands,
+only the `--dry-run` fields that the changelog lists are gone. Its Spark connector and reader examples were not run.
+
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
 - A single-node store does not reset an empty vote file, because its election would start below its log's term. Its disk would have to
   fill between the opening of its database and its election.
 - A coordinator that has not yet seen a job's end logs missing files as failures, after `gc` has deleted them. Clients get the right outcome.
-- With TLS, one GET logged a `NullPointerException` inside Vert.x as a paused store resumed. No read failed; the cause was not examined.
+- With TLS, one GET logged a `NullPointerException` inside Vert.x as a paused store resumed. It also occurs without TLS, while reads time out. No read failed; the cause was not examined.
 - The Spark writer runs in local mode, so it loses no executor.
