@@ -237,7 +237,7 @@ Ten machines ran three stores, two coordinators, four workers of 2 cores and the
 12. **After a failover, the run that should publish a staged job was refused.** The successor had resumed the `--no-commit` submission from
     the registry. A submission that differs only by committing now replaces it.
 
-The separate machines did not run the fixes of 11 and 12.
+Seed 3 had no violation on 6757d79, which has all three fixes. The separate machines did not run the fixes of 11 and 12.
 
 The next table gives the longest time between two commits on any table, in seconds. Without a fault it reached 5.5 and 8.3 s, so smaller
 differences mean little. In the two longest pauses of the first run, the exchange reads of a job with 1,103 producers timed out on the
@@ -262,6 +262,9 @@ remaining stores, once before the fault began. The second run cut links with bla
 
 The 130 s were the fault script's: it had restored an old disk without `sync`, so the power loss emptied that node's `format` file. The node
 refused to start and its peers waited for it, both as documented. Starting it on an empty directory lost nothing.
+
+The reference job of 32 files ran once on 722cc39, and one store was replaced by an empty one 12 s after its start. It took 24.6 s and
+gave the expected 44,029,389 rows and sum of 43,197,990,325.84. The new node was ready after 104 s, with 5.9 GiB.
 
 ## Upgrade from e666e59
 
