@@ -100,6 +100,7 @@ Each entry records one design decision or check, with its options, measurements 
 |---|---|
 | [baseline](baseline.md) | The first cluster ran the reference job in 9.1 to 9.9 s on 8 cores. |
 | [peer-tuning](peer-tuning.md) | Of the settings tried for Spark and Comet, only a smaller dictionary limit gained more than the noise. |
+| [suite-results](suite-results.md) | TPC-H ran at 2.16x Comet on one worker and 1.97x on four. The reference job took 46% longer than in the previous release. |
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
 
 ## Checks and reviews
