@@ -102,6 +102,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [peer-tuning](peer-tuning.md) | Of the settings tried for Spark and Comet, only a smaller dictionary limit gained more than the noise. |
 | [suite-results](suite-results.md) | TPC-H ran at 2.16x Comet on one worker and 1.97x on four. The reference job took 46% longer than in the previous release. |
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
+| [first-scorecard](first-scorecard.md) | Every figure and target of release 0.1.0. |
+| [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
 
 ## Checks and reviews
 

@@ -34,6 +34,9 @@ detecting a loss; they do not compare the modes' speed.
 | `single-copy` | 8.7 | 4, after the 5 s timeout |
 | `workers` | 4.9 | 8, at once, because the port was closed |
 
+On 16 machines, `workers` was the fastest without failures, and about as fast as `replicated` with two workers lost, so it is the default
+([figures](../docs/performance.md#copies-of-exchange-data)). Steady preemption was not measured.
+
 ## An even load
 
 Hashing alone gave the busiest store node up to 1.55 times the mean, because a job has only a few large files for each node. Choosing

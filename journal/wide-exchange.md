@@ -1,0 +1,49 @@
+# Exchanges with thousands of producers and consumers
+
+## A collapse on 60 workers
+
+A deduplication with 1,300 producers and 751 consumers ran on 60 workers of 1 core. After five minutes it had staged 143 consumers, with 3,158 extra
+attempts, and was aborted. No node had failed.
+
+Every consumer read its producers in index order, so thousands of requests reached the same few workers. Those answered after more than 5 s and counted
+as lost. Their producers ran again, and every consumer batch read each location hint and its record from the store. That load caused more false losses.
+The same counts in one process had not shown it.
+
+| Change | Reason |
+|---|---|
+| A consumer starts at a random producer | Spreads the requests |
+| Requests in flight are bounded for a process and for each peer | A slow worker otherwise collects every reader's threads |
+| The timeout doubles after a late answer | A fixed 5 s cannot tell overload from loss |
+| A loss is remembered until a probe is answered | It was forgotten after 10 s, so each object of a dead worker cost another timeout |
+| A process reads each hint once | Two store requests for each lost object and batch |
+
+With all but the fourth, the job took 104 s and recomputed nothing. The changes were not measured separately.
+
+## 600 workers
+
+One of 600 machines was lost before the measured run. A first run, of 4,800 by 4,800, was aborted after that exchange, to add the fourth change.
+[Performance](../docs/performance.md#600-workers) has the second run.
+
+| Second | Event |
+|---|---|
+| 11 | The standby took the lease while the store was overloaded, although the active coordinator was alive |
+| 68 | 59 workers lost power and restarted empty; a store node was destroyed; the standby was killed, and later restarted |
+| about 165 | The first consumer was staged |
+| 220 | The active coordinator lost power; the job ran again within about 5 s |
+| before 375 | Another worker machine failed, unplanned |
+| 917 | Committed |
+
+## Open
+
+- Each reader finds a dead worker by its own timeout, although the coordinator knows it after 5 s.
+- A consumer that finds a loss discards what it has fetched. One unplanned loss led to about 1,150 redelivered batches in the join stage.
+- Busy workers were still reported unreachable at the start of a wide stage.
+- A consumer sends one request for each producer, although a worker holds about ten producers' objects.
+- After the failover, the profile counted the 222 s before it as planning.
+- The rows were narrow and the disks nearly empty. No run without faults was completed, so their cost is unknown.
+- While the input was written, an overloaded store node logged bodies that it could not yet repair. Every file was read afterwards.
+
+## The nightly suite on 16 workers
+
+Three queries finished. During the fourth, `deduplicate_events`, a store machine was lost and links failed, so its 71 s against Comet's 312 s is no
+valid comparison. The series was stopped there.
