@@ -7,6 +7,7 @@ import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeSignature;
+import dev.stagewrite.core.exchange.FileRange;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.ScratchDirectory;
@@ -15,13 +16,10 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
-import java.io.File;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +28,7 @@ import java.util.stream.Stream;
  * processes.
  */
 public final class ExchangeServer implements AutoCloseable {
-  private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
+
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
@@ -82,31 +80,22 @@ public final class ExchangeServer implements AutoCloseable {
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)
+            .setMaxInitialLineLength(FileRange.MAXIMUM_REQUEST_LINE_LENGTH)
             .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
     return HttpListener.bindPort(vertx, settings, options, EVENT_LOOP_COUNT, this::serveRequest);
   }
 
   private void serveRequest(HttpServerRequest request) {
     String path = String.valueOf(request.path());
-    Matcher range = RANGE.matcher(String.valueOf(request.getHeader("Range")));
-    File file = directory.resolveFile(path).map(Path::toFile).orElse(null);
-    HttpServerResponse response = request.response();
     if (!isAuthorized(path, String.valueOf(request.getHeader("Authorization")))) {
-      response.setStatusCode(403).end();
-    } else if (file == null || !range.matches()) {
-      response.setStatusCode(400).end();
+      request.response().setStatusCode(403).end();
+      return;
+    }
+    List<FileRange> ranges = FileRange.parseRequestPath(path);
+    if (ranges.isEmpty()) {
+      request.response().setStatusCode(400).end();
     } else {
-      long first = Long.parseLong(range.group(1));
-      long last = Long.parseLong(range.group(2));
-      // The length of a missing file is 0.
-      if (first > last || last >= file.length()) {
-        response.setStatusCode(404).end();
-      } else {
-        response
-            .setStatusCode(206)
-            .sendFile(file.getPath(), first, last - first + 1)
-            .onFailure(failure -> request.connection().close());
-      }
+      new RangeSender(directory, request).sendRanges(ranges);
     }
   }
 

@@ -16,8 +16,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +25,6 @@ import java.util.stream.Stream;
 public record ExchangeDirectory(Path root) {
   private static final String OWNER_FILE = "stage.json";
   private static final int HASH_BYTES = 16;
-  private static final Pattern FILE_PATH = Pattern.compile("/[0-9a-f]{32}/[0-9a-f]{32}");
 
   /** A tenth of the disk, up to this size, stays free for spilling. */
   private static final long MAXIMUM_RESERVED_BYTES = 16L << 30;
@@ -50,15 +47,13 @@ public record ExchangeDirectory(Path root) {
     return Digests.computeSha256(text.getBytes(UTF_8)).substring(0, 2 * HASH_BYTES);
   }
 
-  /** Returns the file of a URL's path, or empty if the path can name no object. */
-  public Optional<Path> resolveFile(String path) {
-    return FILE_PATH.matcher(path).matches()
-        ? Optional.of(root.resolve(path.substring(1)))
-        : Optional.empty();
+  /** Returns the file of {@code range}, which may not exist. */
+  public Path getFile(FileRange range) {
+    return root.resolve(range.path().substring(1));
   }
 
   Path getFile(Location location) {
-    return resolveFile(formatFilePath(location)).orElseThrow();
+    return root.resolve(formatFilePath(location).substring(1));
   }
 
   /** Writes an object, or throws if the disk is nearly full or writes are suspended. */

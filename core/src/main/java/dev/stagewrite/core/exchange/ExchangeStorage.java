@@ -2,19 +2,26 @@ package dev.stagewrite.core.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +39,28 @@ public final class ExchangeStorage {
   /** Replicating an object up to this size costs far less than running its producer again. */
   private static final long REPLICATED_LIMIT_BYTES = 256 << 10;
 
+  /** A worker sends a range without copying it only if that is the only one of its request. */
+  private static final long SEPARATE_RANGE_BYTES = 1 << 20;
+
+  /** Bounds what a retry repeats, and lets a few workers be read over several connections. */
+  private static final long REQUEST_LIMIT_BYTES = 4 << 20;
+
+  private static final int REPLACEMENT_LIMIT = 100_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeStorage.class);
 
   private record Worker(
-      ExchangeSettings settings, ExchangeDirectory directory, WorkerClient client) {}
+      ExchangeSettings settings,
+      ExchangeDirectory directory,
+      WorkerClient client,
+      Cache<BatchKey, Replacement> replacements) {}
+
+  /** The prefix includes the stage's generation. */
+  private record BatchKey(Location stagePrefix, int batchIndex) {}
 
   private final @Nullable Worker worker;
   private final AtomicBoolean isFallingBack = new AtomicBoolean();
+  private volatile boolean hasReceivedUpdate;
 
   private ExchangeStorage(@Nullable Worker worker) {
     this.worker = worker;
@@ -54,7 +76,12 @@ public final class ExchangeStorage {
         new Worker(
             settings,
             new ExchangeDirectory(Path.of(settings.directory())),
-            new WorkerClient(token, settings.address().usesTls(), trustedCertificates)));
+            new WorkerClient(token, settings.address().usesTls(), trustedCertificates),
+            Caffeine.newBuilder()
+                .maximumSize(REPLACEMENT_LIMIT)
+                .expireAfterAccess(Duration.ofHours(6))
+                .executor(Runnable::run)
+                .build()));
   }
 
   /** Returns whether the failure of one node can lose the object. */
@@ -96,44 +123,157 @@ public final class ExchangeStorage {
     return location;
   }
 
-  /**
-   * Delivers a range of any exchange object. Throws {@link ErrorCode#OBJECT_CHANGED} or {@link
-   * ErrorCode#CORRUPT_DATA} if the object is lost.
-   */
-  public void readRange(
-      ObjectStore store, Location location, long offset, long length, RangeSink sink) {
-    WorkerAddress holder = WorkerAddress.findHolder(location).orElse(null);
-    if (holder == null) {
-      store.readRange(location, null, offset, length, sink);
-    } else if (worker == null) {
-      throw WorkerClient.createLostException(location, "only a worker can read it");
-    } else if (holder.equals(worker.settings().address())) {
-      try (FileChannel channel = FileChannel.open(worker.directory().getFile(location))) {
-        sink.copyStream(
-            Channels.newInputStream(channel.position(offset)), location, offset, length);
-      } catch (ClosedByInterruptException e) {
-        throw new StagewriteException(
-            ErrorCode.FAILURE, "Reading " + location + " was interrupted", e);
-      } catch (IOException e) {
-        throw WorkerClient.createLostException(location, e.toString());
+  /** Takes what the coordinator has announced. */
+  public void applyUpdate(LossUpdate update) {
+    if (worker != null) {
+      hasReceivedUpdate = true;
+      for (Replacement replacement : update.replacements()) {
+        worker
+            .replacements()
+            .put(
+                new BatchKey(
+                    ExchangeDirectory.getStagePrefix(replacement.location()),
+                    replacement.batchIndex()),
+                replacement);
       }
-    } else if (length > 0) {
-      worker
+      if (update.lostInstanceIds() != null) {
+        worker.client().setLostWorkers(update.lostInstanceIds());
+      }
+    }
+  }
+
+  /**
+   * Returns whether a coordinator will announce the object's replacement, so that no reader polls
+   * for it.
+   */
+  public boolean expectsAnnouncement(Location location) {
+    return hasReceivedUpdate && WorkerObject.findObject(location).isPresent();
+  }
+
+  /** Returns the id that the names of the objects on this worker's disk end with. */
+  public Optional<String> findInstanceId() {
+    return Optional.ofNullable(worker).map(own -> own.settings().address().instanceId());
+  }
+
+  /** Returns whether the coordinator has declared the object's worker lost. */
+  public boolean isDeclaredLost(Location location) {
+    return worker != null
+        && WorkerObject.findObject(location)
+            .map(WorkerObject::holder)
+            .filter(worker.client()::isDeclaredLost)
+            .isPresent();
+  }
+
+  /** Returns the last announced replacement of the object {@code recorded} of a batch. */
+  public Optional<Replacement> findReplacement(Location recorded, int batchIndex) {
+    return worker == null || worker.replacements().estimatedSize() == 0
+        ? Optional.empty()
+        : Optional.ofNullable(
+            worker
+                .replacements()
+                .getIfPresent(
+                    new BatchKey(ExchangeDirectory.getStagePrefix(recorded), batchIndex)));
+  }
+
+  /**
+   * Divides reads of distinct objects into requests. The small ranges on one worker share a
+   * request.
+   */
+  public static List<List<RangeRead>> groupReads(List<RangeRead> reads) {
+    List<List<RangeRead>> requests = new ArrayList<>();
+    Map<WorkerAddress, List<RangeRead>> readsByHolder = new LinkedHashMap<>();
+    for (RangeRead read : reads) {
+      WorkerObject.findObject(read.location())
+          .filter(object -> read.length() < SEPARATE_RANGE_BYTES)
+          .ifPresentOrElse(
+              object ->
+                  readsByHolder
+                      .computeIfAbsent(object.holder(), unused -> new ArrayList<>())
+                      .add(read),
+              () -> requests.add(List.of(read)));
+    }
+    for (List<RangeRead> holderReads : readsByHolder.values()) {
+      int start = 0;
+      long sizeBytes = 0;
+      for (int end = 1; end <= holderReads.size(); end++) {
+        sizeBytes += holderReads.get(end - 1).length();
+        if (end == holderReads.size()
+            || end - start == FileRange.MAXIMUM_COUNT
+            || sizeBytes >= REQUEST_LIMIT_BYTES) {
+          requests.add(holderReads.subList(start, end));
+          start = end;
+          sizeBytes = 0;
+        }
+      }
+    }
+    return requests;
+  }
+
+  /**
+   * Delivers the ranges of one request from {@link #groupReads}, and returns the cause of the loss
+   * of each object that is missing, damaged or unreachable.
+   */
+  public Map<Location, String> readRanges(ObjectStore store, List<RangeRead> reads) {
+    Location first = reads.get(0).location();
+    WorkerAddress holder = WorkerObject.findObject(first).map(WorkerObject::holder).orElse(null);
+    if (holder != null && worker != null && !holder.equals(worker.settings().address())) {
+      return worker
           .client()
-          .readRange(
+          .readRanges(
               holder,
-              location,
-              offset,
-              length,
-              sink,
+              reads,
               () -> {
                 LOGGER.warn(
                     "The exchange port of {}:{} is unreachable", holder.host(), holder.port());
                 store.putObject(
-                    getUnreachableMarker(ExchangeDirectory.getStagePrefix(location), holder),
+                    getUnreachableMarker(ExchangeDirectory.getStagePrefix(first), holder),
                     Payload.of(new byte[0]),
                     WriteCondition.NONE);
               });
+    }
+    Map<Location, String> lossCauses = new HashMap<>();
+    for (RangeRead read : reads) {
+      (holder == null ? readFromStore(store, read) : readFromDisk(read))
+          .ifPresent(cause -> lossCauses.put(read.location(), cause));
+    }
+    return lossCauses;
+  }
+
+  /** Returns whether a read failed in a way that repeating it cannot fix. */
+  public static boolean indicatesLoss(StagewriteException failure) {
+    return failure.getCode() == ErrorCode.CORRUPT_DATA
+        || failure.getCode() == ErrorCode.OBJECT_CHANGED;
+  }
+
+  private static Optional<String> readFromStore(ObjectStore store, RangeRead read) {
+    try {
+      store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
+      return Optional.empty();
+    } catch (StagewriteException e) {
+      if (!indicatesLoss(e)) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<String> readFromDisk(RangeRead read) {
+    if (worker == null) {
+      return Optional.of("only a worker can read it");
+    }
+    try (FileChannel channel = FileChannel.open(worker.directory().getFile(read.location()))) {
+      read.sink()
+          .copyStream(
+              Channels.newInputStream(channel.position(read.offset())),
+              read.location(),
+              read.offset(),
+              read.length());
+      return Optional.empty();
+    } catch (ClosedByInterruptException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Reading " + read.location() + " was interrupted", e);
+    } catch (IOException e) {
+      return Optional.of(e.toString());
     }
   }
 

@@ -12,16 +12,24 @@ import dev.stagewrite.core.TlsContexts;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
@@ -32,6 +40,8 @@ import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
@@ -44,8 +54,8 @@ import org.jspecify.annotations.Nullable;
  * Reads ranges of the objects on other workers' disks. Thread-safe.
  *
  * <p>Taking an overloaded worker for a lost one adds recomputation to the load. So the requests in
- * flight are bounded, and the timeout doubles whenever a worker answers after its data was declared
- * lost.
+ * flight are bounded, a worker whose port accepts connections gets more time, and the timeout
+ * doubles whenever a worker answers after its data was declared lost.
  */
 final class WorkerClient {
 
@@ -60,6 +70,10 @@ final class WorkerClient {
    */
   private static final Duration LOSS_MEMORY = Duration.ofMinutes(10);
 
+  /** Multiplies the timeout of a silent worker whose port still accepts connections. */
+  private static final int CONNECTED_TIMEOUT_FACTOR = 3;
+
+  private static final int CONNECTION_CHECK_MILLIS = 1500;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -75,9 +89,11 @@ final class WorkerClient {
   private final Executor probeExecutor =
       Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-probe"));
 
-  /** The timeout that each worker's late answer asks for. */
-  private final Cache<WorkerAddress, Duration> extendedTimeouts =
-      Caffeine.newBuilder().expireAfterWrite(LOSS_MEMORY).build();
+  private record ExtendedTimeout(Duration timeout, long endNanos) {}
+
+  private volatile @Nullable ExtendedTimeout extendedTimeout;
+  private volatile Set<String> lostInstanceIds = Set.of();
+  private final Map<HttpGet, WorkerAddress> runningRequests = new ConcurrentHashMap<>();
 
   private final Cache<WorkerAddress, Peer> peers =
       Caffeine.newBuilder().expireAfterAccess(BUSY_TIMEOUT).build();
@@ -105,30 +121,42 @@ final class WorkerClient {
             null,
             null);
     connections.setDefaultMaxPerRoute(MAXIMUM_REQUESTS);
+    // Applies to the TLS handshake; each request has its own timeout.
     connections.setDefaultSocketConfig(
         SocketConfig.custom().setSoTimeout(Timeout.of(LOSS_TIMEOUT)).build());
     connections.setDefaultConnectionConfig(
-        ConnectionConfig.custom()
-            .setConnectTimeout(Timeout.of(LOSS_TIMEOUT))
-            .setSocketTimeout(Timeout.of(LOSS_TIMEOUT))
-            .build());
+        ConnectionConfig.custom().setConnectTimeout(Timeout.of(LOSS_TIMEOUT)).build());
+
     client = HttpClients.createMinimal(connections);
     // Connections to workers that have gone would otherwise stay open.
     new IdleConnectionEvictor(connections, TimeValue.ofSeconds(30)).start();
   }
 
   /**
-   * Delivers a range, or throws {@link ErrorCode#OBJECT_CHANGED} if the object is lost.
+   * Replaces the workers that the coordinator has declared lost, and aborts the requests to them.
+   */
+  void setLostWorkers(Set<String> instanceIds) {
+    lostInstanceIds = Set.copyOf(instanceIds);
+    runningRequests.forEach(
+        (request, holder) -> {
+          if (isDeclaredLost(holder)) {
+            request.cancel();
+          }
+        });
+  }
+
+  boolean isDeclaredLost(WorkerAddress holder) {
+    return lostInstanceIds.contains(holder.instanceId());
+  }
+
+  /**
+   * Delivers ranges of objects of {@code holder} with one request, and returns the cause of the
+   * loss of each object that it could not read.
    *
    * @param reportUnreachable runs when this read is the first to find the worker unreachable
    */
-  void readRange(
-      WorkerAddress holder,
-      Location location,
-      long offset,
-      long length,
-      RangeSink sink,
-      Runnable reportUnreachable) {
+  Map<Location, String> readRanges(
+      WorkerAddress holder, List<RangeRead> reads, Runnable reportUnreachable) {
     Peer peer =
         requireNonNull(
             peers.get(
@@ -137,30 +165,30 @@ final class WorkerClient {
                     new Peer(
                         new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
                         new AtomicLong(System.nanoTime()))));
-    runWithPermit(
+    return callWithPermit(
         peer.permits(),
         () ->
-            runWithPermit(
+            callWithPermit(
                 permits,
-                () ->
-                    repeatRequest(
-                        holder,
-                        peer.answeredAtNanos(),
-                        location,
-                        offset,
-                        length,
-                        sink,
-                        reportUnreachable)));
+                () -> repeatRequest(holder, peer.answeredAtNanos(), reads, reportUnreachable)));
   }
 
   /** Returns how long a worker may be silent before its objects are lost. */
   Duration getLossTimeout() {
-    return extendedTimeouts.asMap().values().stream()
-        .max(Comparator.naturalOrder())
-        .orElse(initialTimeout);
+    ExtendedTimeout extended = extendedTimeout;
+    return extended != null && extended.endNanos() - System.nanoTime() > 0
+        ? extended.timeout()
+        : initialTimeout;
   }
 
-  private static void runWithPermit(Semaphore semaphore, Runnable action) {
+  private synchronized void extendTimeout(Duration expiredTimeout) {
+    Duration timeout = Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT));
+    if (timeout.compareTo(getLossTimeout()) >= 0) {
+      extendedTimeout = new ExtendedTimeout(timeout, System.nanoTime() + LOSS_MEMORY.toNanos());
+    }
+  }
+
+  private static <T> T callWithPermit(Semaphore semaphore, Supplier<T> action) {
     try {
       semaphore.acquire();
     } catch (InterruptedException e) {
@@ -168,105 +196,136 @@ final class WorkerClient {
       throw new StagewriteException(ErrorCode.FAILURE, "Reading exchange data was interrupted", e);
     }
     try {
-      action.run();
+      return action.get();
     } finally {
       semaphore.release();
     }
   }
 
-  private void repeatRequest(
+  private Map<Location, String> repeatRequest(
       WorkerAddress holder,
       AtomicLong answeredAt,
-      Location location,
-      long offset,
-      long length,
-      RangeSink sink,
+      List<RangeRead> reads,
       Runnable reportUnreachable) {
     long startNanos = System.nanoTime();
-    String cause = losses.getIfPresent(holder);
-    while (cause == null) {
+    while (true) {
+      String cause =
+          isDeclaredLost(holder) ? "its worker has left the cluster" : losses.getIfPresent(holder);
+      if (cause != null) {
+        return reads.stream().collect(Collectors.toMap(RangeRead::location, read -> cause));
+      }
       Duration timeout = getLossTimeout();
       try {
-        requestRange(
-            holder,
-            location,
-            offset,
-            length,
-            timeout,
-            (position, data) -> {
-              answeredAt.set(System.nanoTime());
-              sink.write(position, data);
-            });
-        return;
+        return requestRanges(holder, reads, timeout, answeredAt);
       } catch (IOException e) {
         long elapsedNanos = System.nanoTime() - startNanos;
         long silentNanos = Math.min(elapsedNanos, System.nanoTime() - answeredAt.get());
+        if (isDeclaredLost(holder)) {
+          continue;
+        }
         // A closed port means that the worker has exited, and its files with it.
-        if (e instanceof ConnectException
-            || silentNanos >= timeout.toNanos()
-            || elapsedNanos >= BUSY_TIMEOUT.toNanos()) {
-          cause = e.toString();
-          if (losses.asMap().put(holder, cause) == null) {
-            probeExecutor.execute(() -> probeWorker(holder, location, timeout));
-            reportUnreachable.run();
-          }
-        } else {
+        boolean isLost =
+            e instanceof ConnectException
+                || elapsedNanos >= BUSY_TIMEOUT.toNanos()
+                || silentNanos >= CONNECTED_TIMEOUT_FACTOR * timeout.toNanos()
+                || (silentNanos >= timeout.toNanos() && !acceptsConnection(holder));
+        if (!isLost) {
           Sleeper.SYSTEM.sleep(RETRY_DELAY);
+        } else if (losses.asMap().put(holder, e.toString()) == null) {
+          Location location = reads.get(0).location();
+          probeExecutor.execute(() -> probeWorker(holder, location, timeout));
+          reportUnreachable.run();
         }
       }
     }
-    throw createLostException(location, cause);
+  }
+
+  /** The kernel accepts a connection even while the worker's process gets no CPU time. */
+  private static boolean acceptsConnection(WorkerAddress holder) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(holder.host(), holder.port()), CONNECTION_CHECK_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private void probeWorker(WorkerAddress holder, Location location, Duration expiredTimeout) {
-    while (losses.getIfPresent(holder) != null) {
+    List<RangeRead> probe =
+        List.of(new RangeRead(location, 0, 1, (position, data) -> data.position(data.limit())));
+    while (losses.getIfPresent(holder) != null && !isDeclaredLost(holder)) {
       try {
-        requestRange(
-            holder, location, 0, 1, BUSY_TIMEOUT, (position, data) -> data.position(data.limit()));
+        // A port that answers without the file belongs to a restarted worker, which was not late.
+        boolean hasFile = requestRanges(holder, probe, BUSY_TIMEOUT, new AtomicLong()).isEmpty();
         losses.invalidate(holder);
-        extendedTimeouts.put(
-            holder, Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT)));
-        return;
-      } catch (StagewriteException e) {
-        // The port answers without this file, so reads of the others will not wait either.
-        losses.invalidate(holder);
+        if (hasFile) {
+          extendTimeout(expiredTimeout);
+        }
         return;
       } catch (IOException e) {
         Sleeper.SYSTEM.sleep(PROBE_DELAY);
       }
     }
+    losses.invalidate(holder);
   }
 
-  private void requestRange(
-      WorkerAddress holder,
-      Location location,
-      long offset,
-      long length,
-      Duration timeout,
-      RangeSink sink)
+  private Map<Location, String> requestRanges(
+      WorkerAddress holder, List<RangeRead> reads, Duration timeout, AtomicLong answeredAt)
       throws IOException {
-    String path = ExchangeDirectory.formatFilePath(location);
+    String path =
+        FileRange.formatRequestPath(
+            reads.stream()
+                .map(
+                    read ->
+                        new FileRange(
+                            WorkerObject.findObject(read.location()).orElseThrow().path(),
+                            read.offset(),
+                            read.length()))
+                .toList());
     HttpGet request = new HttpGet(path);
     request.setConfig(RequestConfig.custom().setResponseTimeout(Timeout.of(timeout)).build());
     request.addHeader("Authorization", ExchangeSignature.signPath(token, path));
-    request.addHeader("Range", "bytes=" + offset + "-" + (offset + length - 1));
-    client.execute(
-        new HttpHost(holder.usesTls() ? "https" : "http", holder.host(), holder.port()),
-        request,
-        response -> {
-          if (response.getCode() == 404) {
-            throw createLostException(location, "its worker has no such file");
-          }
-          if (response.getCode() != 206) {
-            throw new IOException("the worker answered HTTP " + response.getCode());
-          }
-          sink.copyStream(response.getEntity().getContent(), location, offset, length);
-          return true;
-        });
+    runningRequests.put(request, holder);
+    try {
+      return client.execute(
+          new HttpHost(holder.usesTls() ? "https" : "http", holder.host(), holder.port()),
+          request,
+          response -> readResponse(response, reads, answeredAt));
+    } catch (IllegalStateException e) {
+      // HttpClient reports a cancellation in this way while it leases the connection.
+      if (request.isCancelled()) {
+        throw new IOException("the request was cancelled", e);
+      }
+      throw e;
+    } finally {
+      runningRequests.remove(request);
+    }
   }
 
-  static StagewriteException createLostException(Location location, String cause) {
-    return StagewriteException.of(
-        ErrorCode.OBJECT_CHANGED, "Exchange object %s is lost: %s", location, cause);
+  private static Map<Location, String> readResponse(
+      ClassicHttpResponse response, List<RangeRead> reads, AtomicLong answeredAt)
+      throws IOException {
+    if (response.getCode() != 200) {
+      throw new IOException("the worker answered HTTP " + response.getCode());
+    }
+    Header header = response.getFirstHeader(FileRange.MISSING_HEADER);
+    List<String> missingIndexes =
+        header == null ? List.of() : List.of(header.getValue().split(",", -1));
+    Map<Location, String> lossCauses = new HashMap<>();
+    InputStream body = response.getEntity().getContent();
+    for (int index = 0; index < reads.size(); index++) {
+      RangeRead read = reads.get(index);
+      if (missingIndexes.contains(String.valueOf(index))) {
+        lossCauses.put(read.location(), "its worker has no such file");
+      } else {
+        RangeSink sink =
+            (position, data) -> {
+              answeredAt.set(System.nanoTime());
+              read.sink().write(position, data);
+            };
+        sink.copyStream(body, read.location(), read.offset(), read.length());
+      }
+    }
+    return lossCauses;
   }
 }

@@ -1,7 +1,6 @@
 package dev.stagewrite.core.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -11,8 +10,11 @@ import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WorkerClientTest {
+  private static final int LOST = -1;
   private static final Location OBJECT = Location.parse("s3://warehouse/table/stage/00/object");
 
   private final Parallelism parallelism =
@@ -44,10 +47,10 @@ class WorkerClientTest {
 
   @Test
   void timeoutDoublesOnlyAfterWorkerAnswersLate() {
-    Duration timeout = Duration.ofSeconds(1);
+    Duration timeout = Duration.ofMillis(500);
     WorkerClient client = new WorkerClient("token", false, null, timeout);
 
-    assertThatThrownBy(() -> readByte(client)).hasMessageContaining("is lost");
+    assertThat(readByte(client)).isEqualTo(LOST);
     assertThat(client.getLossTimeout()).isEqualTo(timeout);
 
     responseGate.complete(null);
@@ -65,9 +68,7 @@ class WorkerClientTest {
         CompletableFuture.runAsync(
             () -> parallelism.forEachIndex(parallelism.limit(), index -> readByte(client)),
             parallelism.executor());
-    while (requestCount.get() < WorkerClient.MAXIMUM_REQUESTS_PER_WORKER) {
-      Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
-    }
+    waitForRequests(WorkerClient.MAXIMUM_REQUESTS_PER_WORKER);
     Sleeper.SYSTEM.sleep(Duration.ofMillis(300));
     assertThat(requestCount).hasValue(WorkerClient.MAXIMUM_REQUESTS_PER_WORKER);
 
@@ -76,19 +77,57 @@ class WorkerClientTest {
     assertThat(requestCount).hasValue(parallelism.limit());
   }
 
+  @Test
+  void silentWorkerThatAcceptsConnectionsGetsAnotherRequest() {
+    WorkerClient client = new WorkerClient("token", false, null, Duration.ofSeconds(1));
+    Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
+    waitForRequests(2);
+    responseGate.complete(null);
+    assertThat(read.get()).isEqualTo(7);
+  }
+
+  @Test
+  void declaredLossAbortsRequestsUntilItIsWithdrawn() {
+    WorkerClient client = new WorkerClient("token", false, null, Duration.ofHours(1));
+    Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
+    waitForRequests(1);
+    client.setLostWorkers(Set.of("1"));
+    assertThat(read.get()).isEqualTo(LOST);
+    assertThat(readByte(client)).isEqualTo(LOST);
+    assertThat(requestCount).hasValue(1);
+
+    responseGate.complete(null);
+    client.setLostWorkers(Set.of());
+    assertThat(readByte(client)).isEqualTo(7);
+  }
+
+  private void waitForRequests(int expectedCount) {
+    while (requestCount.get() < expectedCount) {
+      Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
+    }
+  }
+
   private int readByte(WorkerClient client) {
     AtomicInteger value = new AtomicInteger();
     WorkerAddress holder =
         new WorkerAddress(false, "127.0.0.1", server.getAddress().getPort(), "1");
-    client.readRange(holder, OBJECT, 0, 1, (position, data) -> value.set(data.get()), () -> {});
-    return value.get();
+    return client
+            .readRanges(
+                holder,
+                List.of(
+                    new RangeRead(
+                        holder.appendTo(OBJECT), 0, 1, (position, data) -> value.set(data.get()))),
+                () -> {})
+            .isEmpty()
+        ? value.get()
+        : LOST;
   }
 
   private void serveRequest(HttpExchange exchange) throws IOException {
     requestCount.incrementAndGet();
     responseGate.join();
     try (exchange) {
-      exchange.sendResponseHeaders(206, 1);
+      exchange.sendResponseHeaders(200, 1);
       exchange.getResponseBody().write(7);
     }
   }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
@@ -251,7 +252,7 @@ public final class ExchangeIndex {
   }
 
   private IndexGroup rebuildGroup(GroupKey key, StagewriteException failure) {
-    if (!ExchangeLostException.indicatesLoss(failure)) {
+    if (!ExchangeStorage.indicatesLoss(failure)) {
       throw failure;
     }
     return storeGroup(key, buildGroup(key, Map.of()), WriteCondition.NONE);

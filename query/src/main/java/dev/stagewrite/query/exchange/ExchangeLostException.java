@@ -30,10 +30,4 @@ public final class ExchangeLostException extends StagewriteException {
   public boolean isRecoverable() {
     return isRecoverable;
   }
-
-  /** Returns whether a read failed in a way that repeating it cannot fix. */
-  static boolean indicatesLoss(StagewriteException failure) {
-    return failure.getCode() == ErrorCode.CORRUPT_DATA
-        || failure.getCode() == ErrorCode.OBJECT_CHANGED;
-  }
 }

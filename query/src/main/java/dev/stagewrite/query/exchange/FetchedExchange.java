@@ -1,22 +1,23 @@
 package dev.stagewrite.query.exchange;
 
 import dev.stagewrite.query.exchange.block.BlockFile;
-import dev.stagewrite.query.fetch.ScratchFile;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ReadMode;
-import org.jspecify.annotations.Nullable;
 
 /** A local copy of exchanged rows. Several engines may read it at once, until it is closed. */
 public final class FetchedExchange implements AutoCloseable {
   /** No rows. */
-  public static final FetchedExchange EMPTY = new FetchedExchange(BlockFile.EMPTY, null);
+  public static final FetchedExchange EMPTY =
+      new FetchedExchange(BlockFile.EMPTY, () -> {}, () -> {});
 
   private final BlockFile blocks;
-  private final @Nullable ScratchFile file;
+  private final Runnable closeAction;
+  private final Runnable retainAction;
 
-  FetchedExchange(BlockFile blocks, @Nullable ScratchFile file) {
+  FetchedExchange(BlockFile blocks, Runnable closeAction, Runnable retainAction) {
     this.blocks = blocks;
-    this.file = file;
+    this.closeAction = closeAction;
+    this.retainAction = retainAction;
   }
 
   public BlockFile getBlocks() {
@@ -31,10 +32,13 @@ public final class FetchedExchange implements AutoCloseable {
     return blocks.selectPartitions(partitions.first(), partitions.end());
   }
 
+  /** Replaces {@link #close}, and keeps the rows for the next attempt of the batch. */
+  public void retainRows() {
+    retainAction.run();
+  }
+
   @Override
   public void close() {
-    if (file != null) {
-      file.close();
-    }
+    closeAction.run();
   }
 }

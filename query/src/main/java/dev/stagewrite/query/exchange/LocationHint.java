@@ -1,12 +1,15 @@
 package dev.stagewrite.query.exchange;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,7 @@ public record LocationHint(Location location, ExchangeOutput output) {
     try {
       hint = FORMAT.findRecord(job.getTable().getStore(), getKey(job, lost.batchIndex()));
     } catch (StagewriteException e) {
-      if (!ExchangeLostException.indicatesLoss(e)) {
+      if (!ExchangeStorage.indicatesLoss(e)) {
         throw e;
       }
       return Optional.empty();
@@ -58,6 +61,25 @@ public record LocationHint(Location location, ExchangeOutput output) {
                     .map(ExchangeOutput::of)
                     .filter(found.output::hasSameRows)
                     .isPresent());
+  }
+
+  /** Returns whether a batch's object has been replaced before. */
+  public static boolean hasHint(Job job, int batchIndex) {
+    return job.getTable().getStore().headObject(getKey(job, batchIndex)).isPresent();
+  }
+
+  /**
+   * Returns the announcement of this object, unless its rows differ from those of {@code record}.
+   */
+  public Optional<Replacement> toReplacement(Fragment record) {
+    ExchangeOutput recorded = ExchangeOutput.of(record);
+    return output.hasSameRows(recorded)
+        ? Optional.of(
+            new Replacement(
+                record.batchIndex(),
+                location,
+                Arrays.equals(output.encodedSegments(), recorded.encodedSegments())))
+        : Optional.empty();
   }
 
   /** Returns the segments of {@code lost} in its replacement. */

@@ -1,14 +1,13 @@
 package dev.stagewrite.query.exchange;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.RangeRead;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
-import dev.stagewrite.core.table.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -28,54 +27,54 @@ record ObjectRange(
     return segments.stream().mapToLong(Segment::length).sum();
   }
 
-  /**
-   * Passes the bytes to {@code sink}, at positions from 0.
-   *
-   * @throws StagewriteException CORRUPT_DATA if a segment does not have its recorded checksum
-   */
-  void readSegments(Table table, RangeSink sink) {
-    long start = segments.get(0).offset();
-    if (content != null) {
-      try {
-        sink.write(0, ByteBuffer.wrap(content, (int) start, (int) sumSizeBytes()));
-        return;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    Verifier verifier = new Verifier();
-    table
-        .getEnvironment()
-        .exchange()
-        .readRange(
-            table.getStore(),
-            location,
-            start,
-            sumSizeBytes(),
-            (position, data) -> {
-              // A retry delivers bytes again, which must not replace the verified ones.
-              long repeatedBytes = Math.min(data.remaining(), verifier.nextOffset - position);
-              data.position(data.position() + (int) repeatedBytes);
-              verifier.addBytes(data.duplicate());
-              sink.write(position + repeatedBytes - start, data);
-            });
-    if (verifier.validCount < segments.size()) {
-      throw StagewriteException.of(
-          ErrorCode.CORRUPT_DATA,
-          "Exchange object %s is corrupt: the %d bytes at offset %d do not have the recorded CRC32C",
-          location,
-          sumSizeBytes(),
-          start);
-    }
+  /** Returns the same segments in an identical object. */
+  ObjectRange withLocation(Location newLocation) {
+    return new ObjectRange(batchIndex, newLocation, segments);
   }
 
-  private final class Verifier {
-    final CRC32C checksum = new CRC32C();
-    long nextOffset = segments.get(0).offset();
-    int segmentIndex;
-    int validCount;
+  /**
+   * Passes the bytes of one read of the segments to a sink, at positions from 0, and checks them.
+   */
+  final class Verifier {
+    private final CRC32C checksum = new CRC32C();
+    private long nextOffset = segments.get(0).offset();
+    private int segmentIndex;
+    private int validCount;
 
-    void addBytes(ByteBuffer data) {
+    RangeRead createRead(RangeSink sink) {
+      long start = segments.get(0).offset();
+      return new RangeRead(
+          location,
+          start,
+          sumSizeBytes(),
+          (position, data) -> {
+            // A retry delivers bytes again, which must not replace the verified ones.
+            long repeatedBytes = Math.min(data.remaining(), nextOffset - position);
+            data.position(data.position() + (int) repeatedBytes);
+            addBytes(data.duplicate());
+            sink.write(position + repeatedBytes - start, data);
+          });
+    }
+
+    /**
+     * Describes the failure of the finished read, unless every segment had its recorded checksum.
+     */
+    Optional<String> findFailure(Map<Location, String> lossCauses) {
+      if (lossCauses.containsKey(location)) {
+        return Optional.of("Exchange object " + location + " is lost: " + lossCauses.get(location));
+      }
+      return validCount == segments.size()
+          ? Optional.empty()
+          : Optional.of(
+              String.format(
+                  Locale.ROOT,
+                  "Exchange object %s is corrupt: the %d bytes at offset %d do not have the recorded CRC32C",
+                  location,
+                  sumSizeBytes(),
+                  segments.get(0).offset()));
+    }
+
+    private void addBytes(ByteBuffer data) {
       while (data.hasRemaining()) {
         Segment segment = segments.get(segmentIndex);
         long end = segment.offset() + segment.length();

@@ -2,7 +2,10 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -153,7 +157,14 @@ public final class ParquetExchange {
 
   private void fetchSegment(ObjectRange range, Path path) {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      range.readSegments(job.getTable(), RangeSink.of(channel));
+      ObjectRange.Verifier verifier = range.new Verifier();
+      Optional<String> failure =
+          verifier.findFailure(
+              ExchangeStorage.STORE_ONLY.readRanges(
+                  job.getTable().getStore(), List.of(verifier.createRead(RangeSink.of(channel)))));
+      if (failure.isPresent()) {
+        throw new StagewriteException(ErrorCode.CORRUPT_DATA, failure.get(), null);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

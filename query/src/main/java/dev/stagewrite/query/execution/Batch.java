@@ -2,6 +2,7 @@ package dev.stagewrite.query.execution;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.exchange.ExchangeLostException;
 import dev.stagewrite.query.plan.BatchDescription;
@@ -100,13 +101,17 @@ public final class Batch implements RunnableBatch {
     try {
       runPhase(Phase.FETCH, this::fetchSources);
     } catch (ExchangeLostException e) {
-      closeInput();
       existingRecord =
-          runner
-              .getJob()
-              .findFragment(task.batchIndex(), null)
-              .filter(record -> task.lostRecord() == null)
-              .orElseThrow(() -> e);
+          task.lostRecord() != null
+              ? null
+              : runner.getJob().findFragment(task.batchIndex(), null).orElse(null);
+      if (existingRecord == null) {
+        while (!ownedSources.isEmpty()) {
+          ownedSources.remove().closeForRetry();
+        }
+        throw e;
+      }
+      closeInput();
     }
   }
 
@@ -154,6 +159,11 @@ public final class Batch implements RunnableBatch {
     beforeStaging.run();
     checkNotCancelled();
     return computation.getSink().stageFragment();
+  }
+
+  @Override
+  public synchronized Optional<Replacement> findReplacement() {
+    return computation.getSink().findReplacement();
   }
 
   /**

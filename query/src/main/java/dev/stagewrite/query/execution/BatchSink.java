@@ -1,5 +1,6 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import java.util.Optional;
@@ -23,6 +24,11 @@ interface BatchSink extends AutoCloseable {
 
   /** Returns the record that won, or empty if the job has ended. */
   Optional<Fragment> stageFragment();
+
+  /** Returns the object that replaces lost exchange data, once a recovery is staged. */
+  default Optional<Replacement> findReplacement() {
+    return Optional.empty();
+  }
 
   @Override
   void close();

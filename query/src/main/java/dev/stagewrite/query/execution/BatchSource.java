@@ -18,6 +18,13 @@ interface BatchSource extends AutoCloseable {
     return failure;
   }
 
+  /**
+   * Replaces {@link #close} if the batch will be attempted again once its lost input is replaced.
+   */
+  default void closeForRetry() {
+    close();
+  }
+
   @Override
   void close();
 }

@@ -73,6 +73,11 @@ record ExchangeScan(
   }
 
   @Override
+  public void closeForRetry() {
+    rows.retainRows();
+  }
+
+  @Override
   public void close() {
     rows.close();
   }

@@ -3,10 +3,12 @@ package dev.stagewrite.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.exchange.ExchangeFile;
 import dev.stagewrite.query.exchange.ExchangeOutput;
@@ -101,15 +103,37 @@ final class ExchangeUpload implements BatchSink {
               current.payload(), current.rowCount(), output.withContent(current.payload()));
     } else if (current.rowCount() > 0) {
       FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
-      // A replacement is replicated, so that no batch is recomputed twice.
-      boolean allowsSingleCopy =
-          task.lostRecord() == null && task.getStage().reproducibility() != Reproducibility.NONE;
+
       location =
-          (allowsSingleCopy
+          (allowsSingleCopy()
                   ? attempt.writeReproducibleFile(current.payload(), metrics)
                   : attempt.writeFile(current.payload(), metrics))
               .location();
     }
+  }
+
+  /**
+   * Only the first replacement of a lost worker's object has a single copy. Others are replicated,
+   * which ends the recomputation under heavy preemption, and on workers that cannot reach each
+   * other.
+   */
+  private boolean allowsSingleCopy() {
+    Fragment lostRecord = task.lostRecord();
+    return task.getStage().reproducibility() != Reproducibility.NONE
+        && (lostRecord == null
+            || (lostRecord.files().stream()
+                    .map(StagedFile::location)
+                    .anyMatch(job.getTable().getEnvironment().exchange()::isDeclaredLost)
+                && !LocationHint.hasHint(job, task.batchIndex())));
+  }
+
+  @Override
+  public Optional<Replacement> findReplacement() {
+    Fragment lostRecord = task.lostRecord();
+    return lostRecord == null || location == null
+        ? Optional.empty()
+        : new LocationHint(location, (ExchangeOutput) requireNonNull(file).description())
+            .toReplacement(lostRecord);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import java.util.Optional;
 
@@ -23,6 +24,11 @@ public interface RunnableBatch extends AutoCloseable {
 
   /** Returns the record that won; empty if the job has ended. */
   Optional<Fragment> stageResult(Runnable beforeStaging);
+
+  /** Returns the object that replaces lost exchange data, once a recovery is staged. */
+  default Optional<Replacement> findReplacement() {
+    return Optional.empty();
+  }
 
   /** Makes the running phase and all later ones fail. Thread-safe. */
   void cancel();

@@ -148,5 +148,6 @@ final class SourceFetcher implements AutoCloseable {
   @Override
   public void close() {
     sharedSources.values().forEach(SharedSource::close);
+    exchangeFetcher.close();
   }
 }

@@ -71,7 +71,7 @@ class ExchangeRecoveryTest {
   }
 
   @Test
-  void consumerNamesEveryLostProducerAndReadsTheirReplacements() {
+  void consumerNamesEveryLostProducerAndFetchesOnlyTheirReplacements() {
     Job job = runStages("range", 1);
     int consumer = JobRunner.resolveBatches(job, 1).get(0);
     fixture.getStore().deleteObjects(listObjects(job, 0).subList(1, 3));
@@ -83,6 +83,8 @@ class ExchangeRecoveryTest {
                 ExchangeLostException.class,
                 e -> assertThat(e.getBatchIndexes()).containsExactly(1, 2));
       }
+      // The next attempt succeeds only if the process has kept this object's rows.
+      fixture.getStore().deleteObjects(listObjects(job, 0).subList(0, 1));
       for (Batch next :
           List.of(
               runner.createRecovery(1, null),
