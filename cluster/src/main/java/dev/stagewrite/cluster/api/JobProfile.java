@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * count.
  *
  * @param durationMillis from the submission until the outcome, or until now
- * @param planningMillis from the submission until the measured stages began
+ * @param planningMillis from the submission until the plan was stored
  * @param commitMillis from the last batch's report until the version was visible
  * @param bottleneck the longest part of the job and its cause, in words
  * @param timeline an even sample of the staged batches
@@ -36,13 +36,18 @@ public record JobProfile(
   public static final RecordFormat<JobProfile> FORMAT =
       RecordFormat.of("profile", JobProfile.class, 2);
 
-  /** Returns a profile with the outcome in {@code progress}, and derives its bottleneck. */
+  /**
+   * Returns a profile with the outcome in {@code progress}, and derives its bottleneck.
+   *
+   * @param unmeasuredMillis from the end of planning until the measurements in {@code stages} began
+   */
   public static JobProfile of(
       JobProgress progress,
       String sql,
       long submittedAtMillis,
       long durationMillis,
       long planningMillis,
+      long unmeasuredMillis,
       List<StageProfile> stages,
       List<BatchProfile> timeline) {
     long commitMillis = Math.round(progress.commitLatencyMillis());
@@ -51,7 +56,7 @@ public record JobProfile(
             .filter(stage -> stage.status() != StageProgress.Status.WAITING)
             .max(Comparator.comparingLong(StageProfile::durationMillis))
             .orElse(null);
-    long otherMillis = Math.max(planningMillis, commitMillis);
+    long otherMillis = Math.max(unmeasuredMillis, Math.max(planningMillis, commitMillis));
     String bottleneck =
         longest != null && longest.durationMillis() >= otherMillis
             ? String.format(
@@ -64,9 +69,11 @@ public record JobProfile(
             : String.format(
                 Locale.ROOT,
                 "%s took %.1f of %.1f s",
-                planningMillis >= commitMillis
-                    ? "Planning, with any work before a failover or restart,"
-                    : "Checking and committing",
+                otherMillis == planningMillis
+                    ? "Planning"
+                    : otherMillis == unmeasuredMillis
+                        ? "The work until the latest failover, restart or resumption"
+                        : "Checking and committing",
                 otherMillis / 1e3,
                 durationMillis / 1e3);
     return new JobProfile(

@@ -412,6 +412,7 @@ final class ManagedJob implements StageTracker.Owner {
   private Supplier<JobProfile> captureProfile(JobProgress progress) {
     StageTracker current = tracker;
     long durationMillis = context.environment().clock().millis() - entry.submittedAtMillis();
+    long planningMillis = state == LifecycleState.OPENING ? durationMillis : 0;
     return current != null
         ? current.captureProfile(progress, durationMillis)
         : () ->
@@ -420,7 +421,8 @@ final class ManagedJob implements StageTracker.Owner {
                 "",
                 entry.submittedAtMillis(),
                 durationMillis,
-                durationMillis,
+                planningMillis,
+                durationMillis - planningMillis,
                 List.of(),
                 List.of());
   }

@@ -51,6 +51,10 @@ final class StageTracker implements JobListener {
   private final JobEntry entry;
   private final boolean isNew;
   private final long planningMillis;
+
+  /** The time that earlier trackers of this submission ran, with the failovers between them. */
+  private final long unmeasuredMillis;
+
   private final Owner owner;
   private final JobBackend.StageGraph graph;
   private final JobSchedule schedule;
@@ -80,7 +84,11 @@ final class StageTracker implements JobListener {
     this.entry = entry;
     this.job = job;
     this.isNew = isNew;
-    this.planningMillis = context.environment().clock().millis() - entry.submittedAtMillis();
+    // A submission that resumes a job plans nothing.
+    long plannedAtMillis =
+        Math.max(entry.submittedAtMillis(), job.getLoadedState().openedAtMillis());
+    this.planningMillis = plannedAtMillis - entry.submittedAtMillis();
+    this.unmeasuredMillis = isNew ? 0 : context.environment().clock().millis() - plannedAtMillis;
     this.owner = owner;
     this.lastReportNanos = context.tasks().getNanos();
     this.graph = context.backend().loadGraph(job);
@@ -315,6 +323,7 @@ final class StageTracker implements JobListener {
             entry.submittedAtMillis(),
             durationMillis,
             planningMillis,
+            unmeasuredMillis,
             statistics.stages().stream()
                 .map(stage -> stage.mapSlowestBatches(this::describeInput))
                 .toList(),

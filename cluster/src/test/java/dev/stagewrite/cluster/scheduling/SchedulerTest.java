@@ -134,6 +134,7 @@ class SchedulerTest extends SchedulerFixture {
                     0,
                     3000,
                     960,
+                    0,
                     snapshot.stages(),
                     snapshot.timeline())
                 .bottleneck())
