@@ -3,6 +3,8 @@ package dev.stagewrite.cluster.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
@@ -44,6 +46,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -214,6 +217,12 @@ public final class ClusterFixture implements AutoCloseable {
   public WorkerSettings createWorkerSettings(int slotCount) {
     return new WorkerSettings(
         "worker-" + resources.size(), slotCount, directory.resolve("scratch"), 256_000_000);
+  }
+
+  public CompletableFuture<JobProgress> startJob(JobSubmission submission) {
+    return CompletableFuture.supplyAsync(
+        () -> createClient().runJob(submission, progress -> {}),
+        environment.parallelism().executor());
   }
 
   public CoordinatorClient createClient() {

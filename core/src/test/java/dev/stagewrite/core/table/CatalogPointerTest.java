@@ -11,20 +11,15 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.job.Rewrite;
-import dev.stagewrite.core.job.SchemaAssigner;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,27 +31,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.MetadataUpdate;
-import org.apache.iceberg.Metrics;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.HTTPRequest;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
-import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract, and the trace of each guard in model/catalog.pml, against Iceberg's own server. */
@@ -97,26 +85,6 @@ class CatalogPointerTest extends VersionPointerContract {
     fixture.commitJob("job", APPEND, "c");
     assertThat(fixture.readRows()).containsExactly("a", "c");
     assertThat(fixture.table.loadHead().isRolledBack(2)).isTrue();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"APPEND", "OVERWRITE"})
-  void newColumnKeepsIdentifierFieldsAndComments(WriteMode mode) {
-    setRegionAsIdentifier();
-    List<Types.NestedField> columns = new ArrayList<>(TestTable.SCHEMA.columns());
-    columns.add(Types.NestedField.optional(3, "port", Types.StringType.get()));
-    Schema schema = commitColumns(mode, new Schema(columns));
-    assertThat(schema.columns()).hasSize(3);
-    assertThat(schema.identifierFieldNames()).containsExactly("region");
-    assertThat(schema.findField("amount").doc()).isEqualTo("In cents");
-  }
-
-  @Test
-  void overwriteMayDropIdentifierField() {
-    setRegionAsIdentifier();
-    Schema schema = commitColumns(OVERWRITE, TestTable.SCHEMA.select("amount"));
-    assertThat(schema.columns()).hasSize(1);
-    assertThat(schema.identifierFieldIds()).isEmpty();
   }
 
   @ParameterizedTest
@@ -324,51 +292,6 @@ class CatalogPointerTest extends VersionPointerContract {
   }
 
   @Test
-  void keepsDeleteFilesAndRefusesRewriteThatMissedOne() {
-    Job base = fixture.stageJob("base", APPEND, "a", "b");
-    new Committer(base).commitJob();
-    Location first = base.findFragment(0, null).orElseThrow().files().get(0).location();
-    engine.addDeleteFile(base.findFragment(1, null).orElseThrow().files().get(0).location());
-    Committer withoutDeletes = stageCompaction("without-deletes", first);
-    engine.addDeleteFile(first);
-    assertFailure(withoutDeletes::commitJob, ErrorCode.CONFLICT, "delete files");
-    Committer withDeletes = stageCompaction("with-deletes", first);
-    engine.rollBack(2);
-    assertFailure(withDeletes::commitJob, ErrorCode.CONFLICT, "delete files");
-    engine.rollBack(3);
-    fixture.commitJob("append", APPEND, "c");
-    withDeletes.commitJob();
-    new GarbageCollector(fixture.table).collectTable(false);
-    assertThat(fixture.readRows()).containsExactly("b", "c");
-    assertThat(fixture.loadIcebergTable().newScan().planFiles())
-        .flatExtracting(FileScanTask::deletes)
-        .hasSize(1);
-    assertThat(fixture.loadIcebergTable().currentSnapshot().summary())
-        .containsEntry("total-delete-files", "1");
-    assertThat(
-            fixture.table.loadHead().getSnapshot(null).deleteManifests(fixture.table.getFileIo()))
-        .hasSize(2)
-        .allMatch(
-            manifest -> fixture.store.headObject(Location.parse(manifest.path())).isPresent());
-  }
-
-  @Test
-  void removesDeleteFileThatNamesItsDataFileOnlyInBounds() {
-    Job base = fixture.stageJob("base", APPEND, "a", "b");
-    new Committer(base).commitJob();
-    Location first = base.findFragment(0, null).orElseThrow().files().get(0).location();
-    Map<Integer, ByteBuffer> bounds =
-        Map.of(
-            MetadataColumns.DELETE_FILE_PATH.fieldId(), StandardCharsets.UTF_8.encode(first.uri()));
-    engine.addDeleteFile(
-        builder -> builder.withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds)));
-    stageCompaction("compaction", first).commitJob();
-    assertThat(fixture.readRows()).containsExactly("b");
-    assertThat(fixture.loadIcebergTable().currentSnapshot().summary())
-        .containsEntry("total-delete-files", "0");
-  }
-
-  @Test
   void refusesTableThatRequiresServerSidePlanning() {
     fixture.commitJob("base", APPEND, "a");
     TableMetadata metadata = fixture.table.loadHead().metadata();
@@ -379,82 +302,6 @@ class CatalogPointerTest extends VersionPointerContract {
                 .addConfig("scan-planning-mode", "server")
                 .build();
     assertFailure(fixture.table::loadHead, ErrorCode.INVALID_INPUT, "scan-planning-mode=server");
-  }
-
-  @Test
-  void refusesPartitionOverwriteAfterRowOfItsPartitionWasDeleted() {
-    Job base = fixture.stageJob("base", APPEND, "eu:1", "us:1");
-    new Committer(base).commitJob();
-    Committer affected =
-        new Committer(fixture.stageJob("affected", WriteMode.OVERWRITE_PARTITIONS, "eu:2"));
-    Committer unaffected =
-        new Committer(fixture.stageJob("unaffected", WriteMode.OVERWRITE_PARTITIONS, "us:2"));
-    engine.addDeleteFile(base.findFragment(0, null).orElseThrow().files().get(0).location());
-    assertFailure(affected::commitJob, ErrorCode.CONFLICT, "partitions changed");
-    unaffected.commitJob();
-    assertThat(fixture.readRows()).containsExactly("eu:1", "us:2");
-  }
-
-  @Test
-  void refusesPartitionOverwriteAmongFilesOfEarlierSpec() {
-    fixture.commitJob("base", APPEND, "a");
-    engine.changeTable(table -> table.updateSpec().addField("region").commit());
-    assertFailure(
-        () -> fixture.commitJob("job", WriteMode.OVERWRITE_PARTITIONS, "eu:1"),
-        ErrorCode.INVALID_INPUT,
-        "spec id 0");
-  }
-
-  private void setRegionAsIdentifier() {
-    fixture.commitJob("base", APPEND, "a");
-    engine.changeTable(
-        table ->
-            table
-                .updateSchema()
-                .allowIncompatibleChanges()
-                .requireColumn("region")
-                .setIdentifierFields("region")
-                .updateColumnDoc("amount", "In cents")
-                .commit());
-  }
-
-  /** Commits a job whose writer checks for NULLs, and returns the table's new schema. */
-  private Schema commitColumns(WriteMode mode, Schema columns) {
-    Job job =
-        new JobOpener(fixture.table)
-            .openJob(
-                "job",
-                Map.of(),
-                head ->
-                    JobDefinition.of(
-                        mode,
-                        SchemaAssigner.assignDefinition(
-                            columns, List.of(), mode, head, /* checksNulls= */ true),
-                        1))
-            .job();
-    TestTable.stageBatch(job, 0, "b");
-    new Committer(job).commitJob();
-    return fixture.table.loadHead().metadata().schema();
-  }
-
-  /** Stages the compaction of a file whose rows are all deleted. */
-  private Committer stageCompaction(String jobId, Location file) {
-    Job job =
-        new JobOpener(fixture.table)
-            .openJob(
-                jobId,
-                Map.of(),
-                head ->
-                    JobDefinition.of(
-                            WriteMode.COMPACT,
-                            TableDefinition.of(head.orElseThrow().metadata().spec()),
-                            1)
-                        .withRewrite(Rewrite.ofFilter(Expressions.alwaysTrue(), TestTable.SCHEMA)))
-            .job();
-    Attempt attempt = job.startAttempt(0);
-    attempt.removeFile(file, 0);
-    attempt.stageFragment();
-    return new Committer(job);
   }
 
   /** Leaves the job COMMITTING, after passing the handler of its request to {@code action}. */

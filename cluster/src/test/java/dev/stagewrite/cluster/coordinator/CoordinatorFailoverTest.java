@@ -1,0 +1,211 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.JobProfile;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs real jobs on two coordinators of this process, between which the lease moves. */
+class CoordinatorFailoverTest {
+  @TempDir Path directory;
+  private ClusterFixture cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new ClusterFixture(directory);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void standbyFinishesJobWithoutClientAndRedoesNoStagedBatch() {
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    Coordinator first =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) -> {
+              if (isCutOff.get()) {
+                throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "cut off");
+              }
+            });
+    Coordinator second = cluster.startCoordinator();
+    UploadGate uploads = new UploadGate(10);
+    Worker worker = cluster.startWorker(1, cluster.getEndpoints(), uploads);
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 20));
+    first.submitJob(submission);
+    waitUntil(
+        () -> {
+          JobProgress progress = first.awaitProgress(submission.toKey());
+          return progress.phase() == JobProgress.Phase.RUNNING && progress.stagedBatchCount() == 10;
+        });
+    worker.drainAttempts(Duration.ZERO);
+    cluster.disconnectWorker(worker);
+    isCutOff.set(true);
+    waitUntil(second::isActive);
+    waitUntil(() -> first.getRole() == Coordinator.Role.DISCONNECTED);
+    assertThatThrownBy(() -> first.awaitProgress(submission.toKey()))
+        .isInstanceOf(NotActiveException.class);
+    Set<String> rewrittenIndexes = ConcurrentHashMap.newKeySet();
+    Job job = Job.load(cluster.getTable("result"), "job");
+    List<String> stagedIndexes =
+        IntStream.range(0, 20)
+            .filter(index -> job.findFragment(index, null).isPresent())
+            .mapToObj(String::valueOf)
+            .toList();
+    cluster.startWorker(
+        2,
+        cluster.getEndpoints(),
+        (operation, location) -> {
+          if (operation == Operation.PUT && location.uri().endsWith(".parquet")) {
+            rewrittenIndexes.add(location.getName().split("-")[0]);
+          }
+        });
+    assertThat(second.followJob(submission.toKey(), progress -> {}).result().version())
+        .isEqualTo(1);
+    assertThat(rewrittenIndexes).hasSize(10).doesNotContainAnyElementsOf(stagedIndexes);
+    uploads.limit = Integer.MAX_VALUE;
+    isCutOff.set(false);
+    waitUntil(() -> !first.isActive());
+    cluster.assertAllRowsOnce("result", 20);
+  }
+
+  @Test
+  void standbyTakesOverFromCoordinatorThatReachesNoWorker() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+    CompletableFuture<JobProgress> client = cluster.startJob(submission);
+    waitUntil(() -> first.awaitProgress(submission.toKey()).phase() == JobProgress.Phase.RUNNING);
+    cluster.startWorker(1, cluster.getEndpoints().subList(1, 2), (operation, location) -> {});
+    assertThat(client.join().result().version()).isEqualTo(1);
+    assertThat(second.isActive()).isTrue();
+    waitUntil(() -> !first.isActive());
+    cluster.assertAllRowsOnce("result", 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesClientThatReachesOnlyTheStandby(boolean reachesActiveCoordinator) {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    if (!reachesActiveCoordinator) {
+      cluster.closePort(first);
+    }
+    CoordinatorClient client =
+        new CoordinatorClient(
+            new ClusterAccess(List.of(cluster.getEndpoints().get(1)), ClusterFixture.TOKEN, null));
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+
+    client.submitJob(submission);
+    cluster.startWorker(1);
+
+    assertThat(client.followJob(submission.toKey(), progress -> {}).rowCount()).isEqualTo(30);
+    assertThat(second.isActive()).isEqualTo(!reachesActiveCoordinator);
+  }
+
+  @Test
+  void profileCountsNoTimeBeforeFailoverAsPlanning() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 3));
+    waitUntil(() -> first.submitJob(submission).phase() == JobProgress.Phase.RUNNING);
+    long expectedMillis = first.getProfile(submission.toKey()).planningMillis();
+
+    first.close();
+    waitUntil(
+        () ->
+            second.isActive()
+                && second.awaitProgress(submission.toKey()).phase() == JobProgress.Phase.RUNNING);
+
+    JobProfile profile = second.getProfile(submission.toKey());
+    assertThat(profile.planningMillis())
+        .isEqualTo(expectedMillis)
+        .isLessThan(profile.durationMillis());
+  }
+
+  @Test
+  void storeOutageDoesNotMoveTheLease() {
+    AtomicInteger remainingFailureCount = new AtomicInteger();
+    ClusterFixture.RequestHook outage =
+        (operation, location) -> {
+          if (remainingFailureCount.getAndDecrement() > 0) {
+            throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "outage");
+          }
+        };
+    Coordinator first = cluster.startCoordinator("_cluster", outage);
+    Coordinator second = cluster.startCoordinator("_cluster", outage);
+    remainingFailureCount.set(20);
+    waitUntil(() -> remainingFailureCount.get() < -3);
+    waitUntil(first::isActive);
+    assertThat(first.getStatus().epoch()).isEqualTo(1);
+    assertThat(second.isActive()).isFalse();
+  }
+
+  @Test
+  void successorReclaimsAfterJobThatItsPredecessorCommitted() {
+    Coordinator first = cluster.startCoordinator();
+    cluster.startCoordinator();
+    Worker worker = cluster.startWorker(2);
+    cluster.startJob(new JobSubmission(cluster.createRequest("result", 4), 1, 0)).join();
+    waitUntil(() -> worker.getStatus().attemptCount() == 0);
+    first.close();
+    waitUntil(
+        () ->
+            cluster.countObjects("result", "data") == 4
+                && cluster.countObjects("result", "_jobs/job/fragments") == 0);
+    cluster.assertAllRowsOnce("result", 4);
+  }
+
+  @Test
+  void twoActiveCoordinatorsPublishOneVersion() {
+    List<Coordinator> coordinators =
+        List.of(
+            cluster.startCoordinator("_first", (operation, location) -> {}),
+            cluster.startCoordinator("_second", (operation, location) -> {}));
+    cluster
+        .getEndpoints()
+        .forEach(
+            endpoint -> cluster.startWorker(1, List.of(endpoint), (operation, location) -> {}));
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 12));
+    assertThat(
+            cluster
+                .getEnvironment()
+                .parallelism()
+                .map(
+                    coordinators,
+                    coordinator ->
+                        coordinator.runJob(submission, progress -> {}).result().version()))
+        .containsExactly(1L, 1L);
+    assertThat(cluster.getTable("result").loadHead().metadata().snapshots()).hasSize(1);
+    cluster.assertAllRowsOnce("result", 12);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Jobs on a catalog table whose schema or partition spec another engine has changed. */
+class CatalogSchemaTest {
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void newColumnKeepsIdentifierFieldsAndComments(WriteMode mode) {
+    setRegionAsIdentifier();
+    List<Types.NestedField> columns = new ArrayList<>(TestTable.SCHEMA.columns());
+    columns.add(Types.NestedField.optional(3, "port", Types.StringType.get()));
+    Schema schema = commitColumns(mode, new Schema(columns));
+    assertThat(schema.columns()).hasSize(3);
+    assertThat(schema.identifierFieldNames()).containsExactly("region");
+    assertThat(schema.findField("amount").doc()).isEqualTo("In cents");
+  }
+
+  @Test
+  void overwriteMayDropIdentifierField() {
+    setRegionAsIdentifier();
+    Schema schema = commitColumns(OVERWRITE, TestTable.SCHEMA.select("amount"));
+    assertThat(schema.columns()).hasSize(1);
+    assertThat(schema.identifierFieldIds()).isEmpty();
+  }
+
+  @Test
+  void refusesPartitionOverwriteAmongFilesOfEarlierSpec() {
+    fixture.commitJob("base", APPEND, "a");
+    engine.changeTable(table -> table.updateSpec().addField("region").commit());
+    assertFailure(
+        () -> fixture.commitJob("job", WriteMode.OVERWRITE_PARTITIONS, "eu:1"),
+        ErrorCode.INVALID_INPUT,
+        "spec id 0");
+  }
+
+  private void setRegionAsIdentifier() {
+    fixture.commitJob("base", APPEND, "a");
+    engine.changeTable(
+        table ->
+            table
+                .updateSchema()
+                .allowIncompatibleChanges()
+                .requireColumn("region")
+                .setIdentifierFields("region")
+                .updateColumnDoc("amount", "In cents")
+                .commit());
+  }
+
+  /** Commits a job whose writer checks for NULLs, and returns the table's new schema. */
+  private Schema commitColumns(WriteMode mode, Schema columns) {
+    Job job =
+        new JobOpener(fixture.table)
+            .openJob(
+                "job",
+                Map.of(),
+                head ->
+                    JobDefinition.of(
+                        mode,
+                        SchemaAssigner.assignDefinition(
+                            columns, List.of(), mode, head, /* checksNulls= */ true),
+                        1))
+            .job();
+    TestTable.stageBatch(job, 0, "b");
+    new Committer(job).commitJob();
+    return fixture.table.loadHead().metadata().schema();
+  }
+}
