@@ -1,13 +1,18 @@
 package dev.stagewrite.benchmarks;
 
-import dev.stagewrite.benchmarks.reference.SparkPeer;
+import dev.stagewrite.benchmarks.suite.Engine;
+import dev.stagewrite.benchmarks.suite.EngineSpec;
 import dev.stagewrite.benchmarks.suite.ResultChecker;
+import dev.stagewrite.benchmarks.suite.SparkEngine;
+import dev.stagewrite.benchmarks.suite.StagewriteEngine;
 import dev.stagewrite.benchmarks.suite.SuiteQuery;
 import dev.stagewrite.benchmarks.suite.SuiteReport;
 import dev.stagewrite.benchmarks.suite.SuiteRunner;
+import dev.stagewrite.benchmarks.suite.TrinoEngine;
 import dev.stagewrite.benchmarks.suite.UploadedInputs;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
@@ -15,10 +20,10 @@ import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -42,7 +47,7 @@ public final class SuiteBenchmark implements Callable<Integer> {
       names = "--engines",
       split = ",",
       description =
-          "Any of stagewrite, comet and spark. A peer takes +SETTING=VALUE and +@FILE suffixes.")
+          "Any of stagewrite, comet, spark and trino. A peer takes /VARIANT suffixes, and then +SETTING=VALUE; Spark also +@FILE.")
   private List<String> engines = List.of(SuiteReport.STAGEWRITE, "comet");
 
   @Option(
@@ -57,7 +62,8 @@ public final class SuiteBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--work-directory",
-      description = "Holds the store's data and the peers' shuffles during the run.")
+      description =
+          "Holds the store's data and the peers' shuffles during the run, and a failed peer's log afterwards.")
   private Path workDirectory = Path.of(".cache");
 
   @Option(names = "--cores", description = "The cores of all workers together, and of each peer.")
@@ -66,8 +72,12 @@ public final class SuiteBenchmark implements Callable<Integer> {
   @Option(names = "--first-cpu", description = "The index of the first of these cores.")
   private int firstCpuIndex;
 
-  @Option(names = "--workers", description = "Worker processes, which divide the cores.")
-  private int workerCount = 1;
+  @Option(
+      names = "--workers",
+      split = ",",
+      description =
+          "Worker processes, which divide the cores. Each count is a cluster, and the clusters alternate.")
+  private List<Integer> workerCounts = List.of(1);
 
   @Option(names = "--stores", description = "Store nodes.")
   private int storeCount = 3;
@@ -106,13 +116,16 @@ public final class SuiteBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (workerCount < 1 || coreCount % workerCount != 0) {
-      throw StagewriteException.ofInvalidInput(
-          "--workers %d does not divide --cores %d", workerCount, coreCount);
+    for (int workerCount : workerCounts) {
+      if (workerCount < 1 || coreCount % workerCount != 0) {
+        throw StagewriteException.ofInvalidInput(
+            "--workers %d does not divide --cores %d", workerCount, coreCount);
+      }
     }
     if (isDataInStore() && !isDeployed) {
       throw StagewriteException.ofInvalidInput("--data %s requires --deployed", dataLocation);
     }
+    List<EngineSpec> specs = engines.stream().map(EngineSpec::parse).toList();
     List<SuiteQuery> queries = SuiteQuery.selectQueries(queryNames);
     Environment environment = Environment.fromVariables(System.getenv());
     queries.stream()
@@ -121,6 +134,12 @@ public final class SuiteBenchmark implements Callable<Integer> {
         .forEach(
             dataset ->
                 dataset.generateFiles(environment, getDataRoot(), scale, shardIndex, shardCount));
+    if (!isDataInStore() && shardCount == 1) {
+      // Caches the expected results while no engine holds memory.
+      for (SuiteQuery query : queries) {
+        createChecker(environment, query, getDataRoot().toPath());
+      }
+    }
     if (isGenerateOnly) {
       return 0;
     }
@@ -129,26 +148,93 @@ public final class SuiteBenchmark implements Callable<Integer> {
             Files.createDirectories(workDirectory).toRealPath(), "stagewrite-benchmark-");
     BenchmarkProcesses.releaseAtExit(directory);
     if (isDeployed) {
-      return runQueries(queries, System.getenv(), List.of(), directory);
+      Map<String, Engine> clusters = new LinkedHashMap<>();
+      if (engines.contains(SuiteReport.STAGEWRITE)) {
+        clusters.put(SuiteReport.STAGEWRITE, connectToCluster(System.getenv(), List.of()));
+      }
+      return runQueries(
+          queries,
+          createEngines(specs, clusters, System.getenv(), directory),
+          environment,
+          directory);
     }
-    int slotCount = coreCount / workerCount;
-    try (LocalCluster cluster =
-        LocalCluster.start(
-            directory.resolve("cluster"), new ClusterSize(storeCount, 1, workerCount, slotCount))) {
+    // The shutdown hook ends the processes.
+    Map<String, Engine> clusters = new LinkedHashMap<>();
+    LocalCluster firstCluster =
+        LocalCluster.start(directory.resolve("cluster"), getClusterSize(workerCounts.get(0)));
+    for (int workerCount : workerCounts) {
+      LocalCluster cluster =
+          clusters.isEmpty()
+              ? firstCluster
+              : BenchmarkProcesses.startOnSameStore(
+                  firstCluster,
+                  directory.resolve("cluster-" + clusters.size()),
+                  getClusterSize(workerCount));
+      int slotCount = coreCount / workerCount;
+      BenchmarkProcesses.pinNodes(cluster, "coordinator", List.of(formatCpus(0, coreCount)));
       BenchmarkProcesses.pinWorkers(
           cluster,
           IntStream.range(0, workerCount)
               .mapToObj(index -> formatCpus(index * slotCount, slotCount))
               .toList());
-      return runQueries(
-          queries,
-          cluster.getVariables(),
-          cluster.getNodes().stream()
-              .filter(node -> !node.role().equals("store"))
-              .flatMap(node -> node.findProcess().stream())
-              .toList(),
-          directory);
+      clusters.put(
+          SuiteReport.STAGEWRITE + (workerCounts.size() == 1 ? "" : "-" + workerCount),
+          connectToCluster(cluster.getVariables(), cluster.getNodes()));
     }
+    Map<String, String> variables = firstCluster.getVariables();
+    return runQueries(
+        queries,
+        createEngines(specs, clusters, variables, directory),
+        Environment.fromVariables(variables),
+        directory);
+  }
+
+  private ClusterSize getClusterSize(int workerCount) {
+    return new ClusterSize(storeCount, 1, workerCount, coreCount / workerCount);
+  }
+
+  private static Engine connectToCluster(Map<String, String> variables, List<Node> localNodes) {
+    return new StagewriteEngine(
+        Environment.fromVariables(variables),
+        CoordinatorClient.fromVariables(variables).orElseThrow(),
+        localNodes.stream()
+            .filter(node -> !node.role().equals("store"))
+            .flatMap(node -> node.findProcess().stream())
+            .toList());
+  }
+
+  /** The variants of a peer share one process. */
+  private Map<EngineSpec, Engine> createEngines(
+      List<EngineSpec> specs,
+      Map<String, Engine> clusters,
+      Map<String, String> variables,
+      Path directory) {
+    Map<EngineSpec, Engine> enginesBySpec = new LinkedHashMap<>();
+    Map<String, Engine> peers = new HashMap<>();
+    String cpus = formatCpus(0, coreCount);
+    for (EngineSpec spec : specs) {
+      if (spec.kind().equals(SuiteReport.STAGEWRITE)) {
+        clusters.forEach(
+            (name, engine) ->
+                enginesBySpec.put(new EngineSpec(name, List.of(), List.of()), engine));
+      } else {
+        enginesBySpec.put(
+            spec,
+            peers.computeIfAbsent(
+                spec.describeProcess(),
+                description ->
+                    spec.kind().equals("trino")
+                        ? new TrinoEngine(spec.processSettings(), cpus, variables, directory)
+                        : new SparkEngine(description, cpus, variables, directory)));
+      }
+    }
+    return enginesBySpec;
+  }
+
+  private ResultChecker createChecker(Environment environment, SuiteQuery query, Path localRoot)
+      throws IOException {
+    return new ResultChecker(
+        environment, query.sql(), query.getInputs(getDataRoot()), localRoot.resolve("expected"));
   }
 
   private boolean isDataInStore() {
@@ -165,13 +251,10 @@ public final class SuiteBenchmark implements Callable<Integer> {
 
   private int runQueries(
       List<SuiteQuery> queries,
-      Map<String, String> variables,
-      List<ProcessHandle> nodes,
+      Map<EngineSpec, Engine> enginesBySpec,
+      Environment environment,
       Path directory)
       throws IOException, InterruptedException {
-    Map<String, SparkPeer> peers = new LinkedHashMap<>();
-    Environment environment = Environment.fromVariables(variables);
-    Optional<CoordinatorClient> client = CoordinatorClient.fromVariables(variables);
     Location inputRoot = isDataInStore() ? getDataRoot() : Location.parse(prefix).resolve("input");
     SuiteRunner runner =
         new SuiteRunner(
@@ -179,39 +262,17 @@ public final class SuiteBenchmark implements Callable<Integer> {
             inputRoot,
             Location.parse(prefix).resolve("output"),
             coreCount,
+            warmUpCount,
+            runCount,
             new SuiteReport());
     Path localRoot = isDataInStore() ? directory : getDataRoot().toPath();
     UploadedInputs uploads = new UploadedInputs(environment, localRoot, inputRoot);
     for (int index = 0; index < queries.size(); index++) {
       SuiteQuery query = queries.get(index);
-      for (String engine : engines) {
-        // A failed write ends its peer.
-        if (!engine.equals(SuiteReport.STAGEWRITE)
-            && !(peers.containsKey(engine) && peers.get(engine).getProcess().isAlive())) {
-          peers.put(engine, new SparkPeer(engine, formatCpus(0, coreCount), variables, directory));
-        }
-      }
       if (!isDataInStore()) {
         uploads.prepareInputs(queries.subList(index, queries.size()));
       }
-      try {
-        ResultChecker checker =
-            new ResultChecker(
-                environment,
-                query.sql(),
-                query.getInputs(getDataRoot()),
-                localRoot.resolve("expected"));
-        for (int runIndex = -warmUpCount; runIndex < runCount; runIndex++) {
-          if (engines.contains(SuiteReport.STAGEWRITE)) {
-            runner.timeStagewrite(query, checker, runIndex < 0, client.orElseThrow(), nodes);
-          }
-          for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) {
-            runner.timePeer(query, checker, runIndex < 0, peer.getKey(), peer.getValue());
-          }
-        }
-      } catch (IOException | RuntimeException e) {
-        runner.report().addFailure(query, e);
-      }
+      runner.timeQuery(query, createChecker(environment, query, localRoot), enginesBySpec);
     }
     runner.report().printSummary();
     return runner.report().hasFailures() ? 1 : 0;

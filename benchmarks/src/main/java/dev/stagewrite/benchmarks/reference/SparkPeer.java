@@ -1,5 +1,6 @@
 package dev.stagewrite.benchmarks.reference;
 
+import static dev.stagewrite.benchmarks.reference.PeerProcesses.PEER_DIRECTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +12,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * from benchmarks/peers on demand.
  */
 public final class SparkPeer implements AutoCloseable {
-  private static final Path PEER_DIRECTORY = Path.of("benchmarks/peers").toAbsolutePath();
-
   /** The heap, and also Comet's off-heap memory: 24 GiB, or a quarter of a smaller machine. */
   private static final String MEMORY_SIZE =
       Math.min(
@@ -101,6 +100,7 @@ public final class SparkPeer implements AutoCloseable {
                 "-Xmx" + MEMORY_SIZE,
                 "-Xmn4g",
                 "-XX:+UseParallelGC",
+                "-XX:+ErrorFileToStderr",
                 "-cp",
                 classPath,
                 "-Dspark.executor.extraClassPath=" + classPath));
@@ -187,7 +187,7 @@ public final class SparkPeer implements AutoCloseable {
   private String buildClassPath() throws IOException, InterruptedException {
     Path listFile = PEER_DIRECTORY.resolve("target/" + kind + ".classpath");
     if (System.getenv("STAGEWRITE_SKIP_BUILD") == null || !Files.exists(listFile)) {
-      runMaven(
+      PeerProcesses.runMaven(
           "-f",
           PEER_DIRECTORY.toString(),
           kind.equals("comet") ? "-Pcomet" : "-P!comet",
@@ -196,7 +196,7 @@ public final class SparkPeer implements AutoCloseable {
           "-Dmdep.includeScope=runtime",
           "-Dmdep.outputFile=" + listFile);
       if (kind.equals("connector")) {
-        runMaven("-pl", "spark", "-am", "-DskipTests", "package");
+        PeerProcesses.runMaven("-pl", "spark", "-am", "-DskipTests", "package");
       }
     }
     return PEER_DIRECTORY.resolve("target/classes")
@@ -207,14 +207,6 @@ public final class SparkPeer implements AutoCloseable {
                 + Path.of("spark/target/stagewrite-spark-" + Release.readVersion() + ".jar")
                     .toAbsolutePath()
             : "");
-  }
-
-  private static void runMaven(String... arguments) throws IOException, InterruptedException {
-    List<String> command =
-        Stream.concat(Stream.of("./mvnw", "-B", "-q"), Stream.of(arguments)).toList();
-    if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
-      throw new IOException("The build failed: " + command);
-    }
   }
 
   public ProcessHandle getProcess() {
@@ -285,8 +277,18 @@ public final class SparkPeer implements AutoCloseable {
             .findFirst()
             .orElse(null);
     if (line == null) {
+      int exitCode = process.onExit().join().exitValue();
+      IOException failure =
+          new IOException(
+              "Peer "
+                  + kind
+                  + " exited with code "
+                  + exitCode
+                  + "; "
+                  + PeerProcesses.preserveLog(logFile));
       close();
-      throw new IOException("Peer " + kind + " failed:\n" + Files.readString(logFile));
+      ScratchDirectory.deleteRecursively(requireNonNull(logFile.getParent()));
+      throw failure;
     }
     Result result =
         Json.decodeValue(line.substring(RESULT_PREFIX.length()).getBytes(UTF_8), Result.class);

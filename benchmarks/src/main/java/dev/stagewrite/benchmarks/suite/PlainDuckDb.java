@@ -1,7 +1,9 @@
 package dev.stagewrite.benchmarks.suite;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,6 +17,9 @@ import java.util.Properties;
 
 /** A DuckDB instance in UTC that shares no setting, reader or rewrite with the product. */
 final class PlainDuckDb implements AutoCloseable {
+  private static final long MEMORY_LIMIT_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() * 2 / 5;
+
   private final Path directory;
   private final Connection connection;
 
@@ -29,7 +34,9 @@ final class PlainDuckDb implements AutoCloseable {
       throw new IOException(e);
     }
     execute(
-        "SET TimeZone = 'UTC'; SET enable_external_file_cache = false; SET memory_limit = '12GB'");
+        "SET TimeZone = 'UTC'; SET enable_external_file_cache = false; SET memory_limit = '"
+            + MEMORY_LIMIT_BYTES
+            + "B'");
   }
 
   Path getDirectory() {

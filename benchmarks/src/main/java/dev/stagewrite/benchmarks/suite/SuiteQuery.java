@@ -8,13 +8,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** One query of a suite, in DuckDB's and Spark's dialects. */
+/** One query of a suite, in DuckDB's, Spark's and Trino's dialects. */
 public record SuiteQuery(
     String suite,
     String name,
     Dataset dataset,
     String sql,
     String sparkSql,
+    String trinoSql,
     List<String> partitionBy) {
   /** Ordered so that at most two of the large inputs are needed at a time. */
   private static final List<String> NIGHTLY_NAMES =
@@ -82,18 +83,21 @@ public record SuiteQuery(
 
   private static SuiteQuery createTpchQuery(
       String suite, String name, String sql, String... partitionBy) {
-    return new SuiteQuery(suite, name, Dataset.TPCH, sql, sql, List.of(partitionBy));
+    return new SuiteQuery(
+        suite, name, Dataset.TPCH, sql, sql, TpchData.convertToTrino(sql), List.of(partitionBy));
   }
 
   private static SuiteQuery readQuery(
       String suite, String directory, String name, Dataset dataset) {
     String sql = SqlResources.readSql("workload/" + directory + name);
+    String sparkSql = SqlResources.findSql("workload/" + directory + "spark/" + name).orElse(sql);
     return new SuiteQuery(
         suite,
         name,
         dataset,
         sql,
-        SqlResources.findSql("workload/" + directory + "spark/" + name).orElse(sql),
+        sparkSql,
+        SqlResources.findSql("workload/" + directory + "trino/" + name).orElse(sparkSql),
         List.of());
   }
 

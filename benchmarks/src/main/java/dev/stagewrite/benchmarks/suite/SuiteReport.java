@@ -10,13 +10,12 @@ import java.util.Map;
 
 /** Collects timed runs, and compares Stagewrite with the fastest peer of each query. */
 public final class SuiteReport {
-  /** The name of this project's engine. */
+  /** The name of this project's engine, and the prefix of the name of each of its clusters. */
   public static final String STAGEWRITE = "stagewrite";
 
   private final Map<SuiteQuery, Map<String, List<Run>>> runs = new LinkedHashMap<>();
   private final List<String> failures = new ArrayList<>();
 
-  /** {@code cpuSeconds} covers the engine's processes on this machine, without the store. */
   record Run(double wallSeconds, double cpuSeconds, ResultChecker.Output output) {
     String formatFigures() {
       return String.format(
@@ -37,11 +36,11 @@ public final class SuiteReport {
         .add(run);
   }
 
-  /** Records a query that failed or gave a wrong result, and drops its times. */
-  public void addFailure(SuiteQuery query, Exception failure) {
-    System.out.println(query.name() + " FAILED: " + failure);
-    runs.remove(query);
-    failures.add(query.name());
+  /** Records that an engine failed or gave a wrong result, and drops its times for the query. */
+  void addFailure(SuiteQuery query, String engine, Exception failure) {
+    System.out.println(query.name() + " " + engine + " FAILED: " + failure);
+    runs.computeIfAbsent(query, key -> new LinkedHashMap<>()).remove(engine);
+    failures.add(query.name() + " " + engine);
   }
 
   public boolean hasFailures() {
@@ -57,25 +56,34 @@ public final class SuiteReport {
           Map<String, Double> medians = new LinkedHashMap<>();
           runsByEngine.forEach(
               (engine, series) -> medians.put(engine, printMedian(query, engine, series)));
-          Double ownSeconds = medians.remove(STAGEWRITE);
-          if (ownSeconds != null) {
-            secondsBySeries
-                .computeIfAbsent(query.suite() + ", " + STAGEWRITE, key -> new ArrayList<>())
-                .add(ownSeconds);
-          }
+          Map<String, Double> ownMedians = new LinkedHashMap<>(medians);
+          ownMedians.keySet().removeIf(engine -> !engine.startsWith(STAGEWRITE));
+          medians.keySet().removeAll(ownMedians.keySet());
+          Map<String, Double> seriesMedians = new LinkedHashMap<>(ownMedians);
           if (!medians.isEmpty()) {
-            double peerSeconds = Collections.min(medians.values());
-            secondsBySeries
-                .computeIfAbsent(query.suite() + ", fastest peer", key -> new ArrayList<>())
-                .add(peerSeconds);
-            if (ownSeconds != null) {
-              System.out.printf(
-                  Locale.ROOT, "speedup %s: %.2fx%n", query.name(), peerSeconds / ownSeconds);
-              speedupsBySuite
-                  .computeIfAbsent(query.suite(), key -> new LinkedHashMap<>())
-                  .put(query.name(), peerSeconds / ownSeconds);
-            }
+            Map.Entry<String, Double> peer =
+                Collections.min(medians.entrySet(), Map.Entry.comparingByValue());
+            seriesMedians.put("fastest peer", peer.getValue());
+            ownMedians.forEach(
+                (engine, seconds) -> {
+                  double speedup = peer.getValue() / seconds;
+                  System.out.printf(
+                      Locale.ROOT,
+                      "speedup %s, %s over %s: %.2fx%n",
+                      query.name(),
+                      engine,
+                      peer.getKey(),
+                      speedup);
+                  speedupsBySuite
+                      .computeIfAbsent(query.suite() + ", " + engine, key -> new LinkedHashMap<>())
+                      .put(query.name(), speedup);
+                });
           }
+          seriesMedians.forEach(
+              (engine, seconds) ->
+                  secondsBySeries
+                      .computeIfAbsent(query.suite() + ", " + engine, key -> new ArrayList<>())
+                      .add(seconds));
         });
     secondsBySeries.forEach(
         (name, seconds) ->

@@ -78,4 +78,10 @@ final class TpchData {
         .replaceFirst("(sum\\(l_quantity\\))(\\s+FROM)", "$1 AS total_quantity$2")
         .replace(";", "");
   }
+
+  /** Trino rounds an average or a quotient of decimals to their scale, so these become doubles. */
+  static String convertToTrino(String sql) {
+    return sql.replaceAll("avg\\((\\w+)\\)", "avg(CAST($1 AS DOUBLE))")
+        .replace(") / ", ") * 1e0 / ");
+  }
 }
