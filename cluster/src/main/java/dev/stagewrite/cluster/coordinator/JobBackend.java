@@ -6,10 +6,12 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.exchange.StageCopies;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.inspect.VerificationBatch;
 import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -32,6 +34,11 @@ interface JobBackend extends AutoCloseable {
 
     /** Returns false if the exchange data of a stage has a single copy. */
     boolean isReplicated(int stageIndex);
+
+    /** Reads where the exchange data of a stage's batches outside {@code missingOffsets} is. */
+    default StageCopies readCopies(int stageIndex, BitSet missingOffsets) {
+      return StageCopies.NONE;
+    }
 
     /** Returns the DuckDB version that the batches need (rule 17), if they need one. */
     Optional<String> findEngineVersion();

@@ -4,17 +4,21 @@ import dev.stagewrite.cluster.exchange.CopyTracker;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.adaptive.StageResolver;
+import dev.stagewrite.query.exchange.StageCopies;
 import dev.stagewrite.query.plan.QueryPlan;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** The query stages of a SQL job. */
 final class QueryStageGraph implements JobBackend.StageGraph {
+  private final Job job;
   private final QueryPlan plan;
   private final StageResolver resolver;
   private final CopyTracker copies;
 
   QueryStageGraph(Job job) {
+    this.job = job;
     this.plan = QueryPlan.of(job);
     this.copies = new CopyTracker(job);
     this.resolver = new StageResolver(job);
@@ -49,5 +53,10 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   @Override
   public Optional<String> findEngineVersion() {
     return Optional.ofNullable(plan.engineVersion());
+  }
+
+  @Override
+  public StageCopies readCopies(int stageIndex, BitSet missingOffsets) {
+    return StageCopies.readCopies(job, stageIndex, missingOffsets);
   }
 }

@@ -23,6 +23,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
+import dev.stagewrite.query.exchange.StageCopies;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -168,7 +170,34 @@ final class StageTracker implements JobListener {
           .setRecords(
               schedule, new Assignment.JobRecords(job.getLoadedState(), cache.listRecords(job)));
     }
+    List<Runnable> copyLoaders =
+        opened.stream()
+            .filter(stage -> !isNew && !stage.isPublished())
+            .map(this::createCopyLoader)
+            .toList();
     context.scheduler().openStages(schedule, opened);
+    copyLoaders.forEach(context::runAsync);
+  }
+
+  /** Returns a task that tells the scheduler which workers got a stage's data in earlier terms. */
+  private Runnable createCopyLoader(OpenedStage stage) {
+    Consumer<StageCopies> receiver = context.scheduler().expectCopies(schedule);
+    return () ->
+        runStep(
+            () -> receiver.accept(graph.readCopies(stage.stageIndex(), stage.missingOffsets())));
+  }
+
+  @Override
+  public List<Integer> listReaders(int stageIndex) {
+    Set<Integer> readers = new TreeSet<>();
+    job.getPlan().streamDependents(stageIndex).forEach(readers::add);
+    // The dependents of a stage without batches may read its sources in its stead.
+    for (int index = stageIndex + 1; index < job.getPlan().stages().size(); index++) {
+      if (readers.contains(index) && job.getKnownBatchCount(index).orElse(-1) == 0) {
+        job.getPlan().streamDependents(index).forEach(readers::add);
+      }
+    }
+    return List.copyOf(readers);
   }
 
   /** Deletes the exchange data that no batch needs any more (rule 15). */

@@ -1,6 +1,8 @@
 package dev.stagewrite.cluster.messages;
 
+import dev.stagewrite.core.exchange.LossUpdate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator sends to a worker. A message with empty lists is a heartbeat.
@@ -8,11 +10,27 @@ import java.util.List;
  * @param epoch the coordinator's term of the lease; {@link #STANDBY_EPOCH} on a standby
  * @param cancelledIds the assignments whose result is no longer needed
  * @param endedPlans the jobs whose engines the worker can release
+ * @param lossUpdate present if the worker has yet to learn of lost or replaced exchange data
  */
 public record CoordinatorMessage(
-    long epoch, List<Assignment> assignments, List<Long> cancelledIds, List<PlanKey> endedPlans) {
+    long epoch,
+    List<Assignment> assignments,
+    List<Long> cancelledIds,
+    List<PlanKey> endedPlans,
+    @Nullable LossUpdate lossUpdate) {
   /** The epoch of a coordinator that does not hold the lease. */
   public static final long STANDBY_EPOCH = 0;
+
+  /** Creates a message without a loss update. */
+  public CoordinatorMessage(
+      long epoch, List<Assignment> assignments, List<Long> cancelledIds, List<PlanKey> endedPlans) {
+    this(epoch, assignments, cancelledIds, endedPlans, null);
+  }
+
+  /** Returns a message that only carries {@code update}. */
+  public static CoordinatorMessage ofLossUpdate(LossUpdate update) {
+    return new CoordinatorMessage(STANDBY_EPOCH, List.of(), List.of(), List.of(), update);
+  }
 
   /** Returns a message that only cancels assignments. */
   public static CoordinatorMessage ofCancellation(List<Long> assignmentIds) {

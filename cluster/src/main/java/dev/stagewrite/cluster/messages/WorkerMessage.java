@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.messages;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import java.util.List;
 import java.util.Objects;
@@ -37,13 +38,26 @@ public record WorkerMessage(
    *
    * @param pending the attempts that have yet to release a slot, oldest first
    * @param uploading the other attempts that have not been reported
+   * @param instanceId ends the names of the exchange objects on the worker's disk; null if it
+   *     serves none
    */
   public record Registration(
       String name,
       int slotCount,
       List<Assignment> pending,
       List<Assignment> uploading,
-      WorkerVersions versions) {
+      WorkerVersions versions,
+      @Nullable String instanceId) {
+    /** Creates the registration of a worker that serves no exchange data. */
+    public Registration(
+        String name,
+        int slotCount,
+        List<Assignment> pending,
+        List<Assignment> uploading,
+        WorkerVersions versions) {
+      this(name, slotCount, pending, uploading, versions, null);
+    }
+
     /** Accepts JSON without {@code versions}. */
     public Registration {
       versions = Objects.requireNonNullElse(versions, WorkerVersions.UNREPORTED);
@@ -75,12 +89,23 @@ public record WorkerMessage(
    *
    * @param fragment the record that won
    * @param wasAlreadyStaged whether the worker found the record and did not run the batch
+   * @param replacement the object that a recovery wrote
    */
   public record Report(
       long assignmentId,
       @Nullable Fragment fragment,
       @Nullable Failure failure,
-      boolean wasAlreadyStaged) {
+      boolean wasAlreadyStaged,
+      @Nullable Replacement replacement) {
+    /** Creates a report without a replacement. */
+    public Report(
+        long assignmentId,
+        @Nullable Fragment fragment,
+        @Nullable Failure failure,
+        boolean wasAlreadyStaged) {
+      this(assignmentId, fragment, failure, wasAlreadyStaged, null);
+    }
+
     /** Returns a report without a result. */
     public static Report ofReturned(long assignmentId) {
       return new Report(assignmentId, null, null, false);

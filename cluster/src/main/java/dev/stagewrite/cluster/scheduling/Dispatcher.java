@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.scheduling;
 
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ final class Dispatcher {
   /** Fills all workers evenly, the least loaded first. */
   void fillAllWorkers(long nowNanos) {
     SlotAllocator.allocateSlots(jobs, workers, nowNanos);
+    jobs.forEach(job -> assignRecoveryWork(job, nowNanos));
     if (jobs.stream().anyMatch(job -> job.countAssignable() > 0)) {
       List<WorkerSession> order = workers.stream().sorted(WORKER_ORDER).toList();
       assignInRounds(order, worker -> worker.hasIdleSlot() && assignNextBatch(worker, nowNanos));
@@ -86,6 +88,43 @@ final class Dispatcher {
           order, worker -> worker.hasPrefetchCapacity() && assignNextBatch(worker, nowNanos));
     }
     moveWaitingBatches(nowNanos);
+  }
+
+  /**
+   * Returns unblocked batches to the workers that keep their input, and spreads recomputations over
+   * all slots. Neither waits for prefetch capacity.
+   */
+  private void assignRecoveryWork(JobSchedule job, long nowNanos) {
+    job.recovery
+        .pollUnblockedBatches()
+        .forEach(
+            (index, worker) -> {
+              if (job.needsAttempt(index)
+                  && !job.isRestarting
+                  && job.share.slotCount > 0
+                  && workers.contains(worker)
+                  && job.canRepeatOn(worker)) {
+                deliverAssignment(
+                    job,
+                    job.createRepeatedAssignment(index, ReplayCause.REDELIVERY),
+                    worker,
+                    nowNanos);
+              }
+            });
+    if (job.recovery.countQueued() > 0) {
+      assignInRounds(
+          workers.stream().sorted(WORKER_ORDER).toList(),
+          worker -> {
+            Assignment assignment =
+                job.share.isBelowLimit() && worker.countPendingRecoveries() < worker.slotCount
+                    ? job.pollRecovery(worker, nowNanos)
+                    : null;
+            if (assignment != null) {
+              deliverAssignment(job, assignment, worker, nowNanos);
+            }
+            return assignment != null;
+          });
+    }
   }
 
   /** Calls {@code assigner} for each worker in turn, until it has returned false for all. */
@@ -176,7 +215,8 @@ final class Dispatcher {
     Assignment assignment =
         template.withDelivery(
             nextAssignmentId++,
-            job.share.isBelowShare(),
+            job.share.isBelowShare()
+                || (template.kind() == Assignment.Kind.RECOVERY && !job.share.isContended),
             job.records.pollRecords(worker, workers.size()));
     job.share.timings = job.getStage(assignment.batchIndex()).timings;
     Delivery delivery =
@@ -211,5 +251,10 @@ final class Dispatcher {
   void sendDirectives() {
     workersWithDirectives.forEach(worker -> worker.sendDirectives(epoch, List.of()));
     workersWithDirectives.clear();
+  }
+
+  void sendLossUpdates() {
+    workers.stream().filter(WorkerSession::hasLossUpdate).forEach(workersWithDirectives::add);
+    sendDirectives();
   }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
+import java.util.List;
 
 /**
  * Receives the events of one job. It is called under the scheduler's monitor, and must not block.
@@ -24,4 +25,7 @@ public interface JobListener {
 
   /** Returns whether a worker can run the job. The result must depend only on {@code versions}. */
   boolean canRunOn(WorkerVersions versions);
+
+  /** Returns the stages that may read the exchange data of a stage. */
+  List<Integer> listReaders(int stageIndex);
 }

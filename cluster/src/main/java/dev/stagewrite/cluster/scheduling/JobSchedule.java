@@ -2,7 +2,6 @@ package dev.stagewrite.cluster.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.api.StageProgress;
@@ -40,7 +39,7 @@ public final class JobSchedule {
   final int priority;
   final JobListener listener;
   final FailureTracker failures = new FailureTracker();
-  final RecoveryTracker recoveries = new RecoveryTracker();
+  final JobRecovery recovery = new JobRecovery(this);
   final JobStatistics statistics = new JobStatistics();
   final RecordDistributor records = new RecordDistributor();
   final SlotShare share = new SlotShare();
@@ -56,6 +55,7 @@ public final class JobSchedule {
   boolean isRestarting;
 
   private final InjectedFaults faults;
+  private final Map<Integer, StageSchedule> stagesByStageIndex = new HashMap<>();
   private final NavigableMap<Integer, StageSchedule> stagesByFirstIndex = new TreeMap<>();
 
   /**
@@ -85,6 +85,7 @@ public final class JobSchedule {
   void openStage(OpenedStage opened, long nowNanos) {
     statistics.addStage(opened.stageIndex(), nowNanos);
     StageSchedule stage = new StageSchedule(opened);
+    stagesByStageIndex.put(opened.stageIndex(), stage);
     if (stage.countUnassigned() > 0) {
       stagesByFirstIndex.put(opened.firstBatchIndex(), stage);
       runnableStages.add(stage);
@@ -99,6 +100,12 @@ public final class JobSchedule {
     return requireNonNull(stagesByFirstIndex.floorEntry(batchIndex)).getValue();
   }
 
+  /** Returns whether a stage has yet to be opened, or has a missing or lost batch. */
+  boolean isUnfinished(int stageIndex) {
+    StageSchedule stage = stagesByStageIndex.get(stageIndex);
+    return stage == null || stage.hasMissingBatch();
+  }
+
   /** Returns whether a worker knows the job's record formats and has its engine (rule 17). */
   boolean isCompatible(WorkerSession worker) {
     return compatibilityByVersions.computeIfAbsent(worker.versions, listener::canRunOn);
@@ -109,14 +116,30 @@ public final class JobSchedule {
     return worker.acceptsBatchOf(this) && isCompatible(worker) && !failures.isAvoided(worker);
   }
 
+  private boolean canAssignTo(WorkerSession worker, long nowNanos) {
+    return !isRestarting
+        && !isCommitterBehind()
+        && worker.acceptsBatchOf(this)
+        && isCompatible(worker)
+        && !failures.isBackingOff(worker, nowNanos);
+  }
+
+  /** As {@link #pollAssignment}, but only for a batch whose exchange data is lost. */
+  @Nullable Assignment pollRecovery(WorkerSession worker, long nowNanos) {
+    OptionalInt index =
+        recovery.countQueued() > 0 && canAssignTo(worker, nowNanos) && !failures.isAvoided(worker)
+            ? recovery.pollBatch(worker)
+            : OptionalInt.empty();
+    return index.isPresent()
+        ? createRepeatedAssignment(index.getAsInt(), ReplayCause.RECOVERY)
+        : null;
+  }
+
   /** Removes and returns the next batch that {@code worker} may run. It has no id yet. */
   @Nullable Assignment pollAssignment(WorkerSession worker, long nowNanos) {
-    if (isRestarting
-        || isCommitterBehind()
-        || !worker.acceptsBatchOf(this)
-        || !isCompatible(worker)
-        || failures.isBackingOff(worker, nowNanos)) {
-      return null;
+    Assignment recomputation = pollRecovery(worker, nowNanos);
+    if (recomputation != null || !canAssignTo(worker, nowNanos)) {
+      return recomputation;
     }
     while (!retryQueue.isEmpty() && !failures.isAvoided(worker)) {
       int index = retryQueue.remove();
@@ -134,8 +157,11 @@ public final class JobSchedule {
     runnableStages.removeIf(stage -> stage.countUnassigned() == 0);
     if (attemptsByIndex.size() < windowSize) {
       for (StageSchedule stage : runnableStages) {
+        if (stage.isBlockedOn(worker)) {
+          continue;
+        }
         for (OptionalInt next = stage.pollBatch(); next.isPresent(); next = stage.pollBatch()) {
-          if (needsAttempt(next.getAsInt())) {
+          if (needsAttempt(next.getAsInt()) && !recovery.isLost(next.getAsInt())) {
             return createFirstAssignment(stage, next.getAsInt());
           }
         }
@@ -159,7 +185,7 @@ public final class JobSchedule {
 
   /** Returns a redelivery or a speculative attempt. */
   Assignment createRepeatedAssignment(int index, ReplayCause cause) {
-    if (recoveries.isLost(index)) {
+    if (recovery.isLost(index)) {
       countReplay(index, ReplayCause.RECOVERY);
       return createAssignment(index, Assignment.Kind.RECOVERY, false, 0);
     }
@@ -191,9 +217,9 @@ public final class JobSchedule {
     if (isCommitterBehind()) {
       return 0;
     }
-    int count = retryQueue.size() + injectedQueue.size();
+    int count = retryQueue.size() + injectedQueue.size() + recovery.countQueued();
     for (StageSchedule stage : runnableStages) {
-      count += stage.blockedCount > 0 ? 0 : stage.countUnassigned();
+      count += stage.countUnassigned();
     }
     return count;
   }
@@ -213,8 +239,8 @@ public final class JobSchedule {
     return collectingCount.get() >= COLLECTION_LIMIT;
   }
 
-  private boolean needsAttempt(int index) {
-    return isMissing(index) && !attemptsByIndex.containsKey(index) && !recoveries.isBlocked(index);
+  boolean needsAttempt(int index) {
+    return isMissing(index) && !attemptsByIndex.containsKey(index) && !recovery.isBlocked(index);
   }
 
   /** Counts a delivery as a running attempt of its batch. */
@@ -233,7 +259,7 @@ public final class JobSchedule {
     if (attempts != null && attempts.remove(delivery) && attempts.isEmpty()) {
       attemptsByIndex.remove(index);
       if (isMissing(index)) {
-        retryQueue.add(index);
+        queueBatch(index);
       }
     }
   }
@@ -255,34 +281,14 @@ public final class JobSchedule {
   /** Queues a batch whose data is lost, or whose record the committer could not take. */
   void markMissing(int index) {
     getStage(index).markMissing(index);
-    retryQueue.add(index);
+    queueBatch(index);
   }
 
-  /** Makes a batch wait until the data that it could not read has been written again (rule 16). */
-  void addLoss(Delivery consumer, Failure.ExchangeLoss loss) {
-    int consumerIndex = consumer.assignment.batchIndex();
-    for (int lostIndex : loss.batchIndexes()) {
-      if (recoveries.wasRecoveredAfter(lostIndex, consumer.assignedAtNanos)) {
-        continue;
-      }
-      if (!loss.isRecoverable() || recoveries.hasReachedLimit(lostIndex)) {
-        isRestarting = true;
-        listener.restartStage(lostIndex, recoveries.findFinalConsumer(consumerIndex));
-        return;
-      }
-      getStage(consumerIndex).blockedCount += recoveries.isBlocked(consumerIndex) ? 0 : 1;
-      if (!recoveries.isLost(lostIndex)) {
-        markMissing(lostIndex);
-      }
-      recoveries.addLoss(lostIndex, consumerIndex);
-    }
-  }
-
-  /** Queues the batches that waited only for the data of {@code lostIndex}. */
-  void addRecovery(int lostIndex, long nowNanos) {
-    for (int consumerIndex : recoveries.addRecovery(lostIndex, nowNanos)) {
-      getStage(consumerIndex).blockedCount--;
-      retryQueue.add(consumerIndex);
+  void queueBatch(int index) {
+    if (recovery.isLost(index)) {
+      recovery.queueBatch(index);
+    } else {
+      retryQueue.add(index);
     }
   }
 

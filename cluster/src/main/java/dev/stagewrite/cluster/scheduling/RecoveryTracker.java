@@ -2,12 +2,17 @@ package dev.stagewrite.cluster.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** The staged batches of one job whose exchange data is lost, and the batches that wait for it. */
 final class RecoveryTracker {
@@ -22,6 +27,15 @@ final class RecoveryTracker {
 
   boolean isLost(int batchIndex) {
     return consumersByLostBatch.containsKey(batchIndex);
+  }
+
+  /** Returns the lost batches, those of the last stage first. */
+  List<Integer> listLostBatches() {
+    return consumersByLostBatch.keySet().stream().sorted(Comparator.reverseOrder()).toList();
+  }
+
+  List<Integer> listConsumers(int lostIndex) {
+    return List.copyOf(consumersByLostBatch.getOrDefault(lostIndex, Set.of()));
   }
 
   boolean isBlocked(int batchIndex) {
@@ -39,20 +53,22 @@ final class RecoveryTracker {
     return recoveries != null && recoveries.count() >= RECOVERY_LIMIT;
   }
 
-  void addLoss(int lostIndex, int consumerIndex) {
-    if (consumersByLostBatch
-        .computeIfAbsent(lostIndex, index -> new TreeSet<>())
-        .add(consumerIndex)) {
+  void addLoss(int lostIndex) {
+    consumersByLostBatch.put(lostIndex, new HashSet<>());
+  }
+
+  void addConsumer(int lostIndex, int consumerIndex) {
+    if (requireNonNull(consumersByLostBatch.get(lostIndex)).add(consumerIndex)) {
       lostInputCounts.merge(consumerIndex, 1, Integer::sum);
     }
   }
 
   /** Ends the loss of a batch, and returns the consumers that wait for no other. */
-  List<Integer> addRecovery(int lostIndex, long nowNanos) {
+  List<Integer> removeLoss(int lostIndex, boolean wasRecomputed, long nowNanos) {
     recoveriesByBatch.merge(
         lostIndex,
-        new Recoveries(1, nowNanos),
-        (previous, added) -> new Recoveries(previous.count() + 1, nowNanos));
+        new Recoveries(wasRecomputed ? 1 : 0, nowNanos),
+        (previous, added) -> new Recoveries(previous.count() + added.count(), nowNanos));
     List<Integer> unblockedIndexes = new ArrayList<>();
     for (int consumerIndex : requireNonNull(consumersByLostBatch.remove(lostIndex))) {
       if (lostInputCounts.merge(consumerIndex, -1, Integer::sum) == 0) {
@@ -63,9 +79,20 @@ final class RecoveryTracker {
     return unblockedIndexes;
   }
 
-  /** Returns {@code batchIndex}, or if that is lost, a batch that waits for it and is not. */
-  int findFinalConsumer(int batchIndex) {
-    Set<Integer> consumers = consumersByLostBatch.get(batchIndex);
-    return consumers == null ? batchIndex : findFinalConsumer(consumers.iterator().next());
+  /**
+   * Returns a batch without a record that is {@code batchIndex}, or waits for it through any number
+   * of lost batches.
+   */
+  Optional<Integer> findFinalConsumer(int batchIndex, IntPredicate isMissing) {
+    Set<Integer> visited = new HashSet<>();
+    Deque<Integer> pending = new ArrayDeque<>(List.of(batchIndex));
+    while (!pending.isEmpty()) {
+      int index = pending.remove();
+      if (!isLost(index) && isMissing.test(index)) {
+        return Optional.of(index);
+      }
+      listConsumers(index).stream().filter(visited::add).forEach(pending::add);
+    }
+    return Optional.empty();
   }
 }

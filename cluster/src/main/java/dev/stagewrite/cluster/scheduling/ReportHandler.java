@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,12 +21,18 @@ final class ReportHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportHandler.class);
 
   private final Dispatcher dispatcher;
+  private final LossMonitor lossMonitor;
   private final EventCounters counters;
   private final Consumer<JobKey> zombieListener;
   private boolean hasQueuedRecoveryWork;
 
-  ReportHandler(Dispatcher dispatcher, EventCounters counters, Consumer<JobKey> zombieListener) {
+  ReportHandler(
+      Dispatcher dispatcher,
+      LossMonitor lossMonitor,
+      EventCounters counters,
+      Consumer<JobKey> zombieListener) {
     this.dispatcher = dispatcher;
+    this.lossMonitor = lossMonitor;
     this.counters = counters;
     this.zombieListener = zombieListener;
   }
@@ -113,10 +120,16 @@ final class ReportHandler {
       }
     } else if (job != null && dispatcher.jobs.contains(job) && job.isMissing(batchIndex)) {
       if (report.fragment() != null) {
-        acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
+        // A late replay reports the record of a lost batch without replacing its data.
+        if (!job.recovery.isLost(batchIndex)
+            || delivery.assignment.kind() == Assignment.Kind.RECOVERY) {
+          acceptFragment(job, delivery, report.fragment(), report.wasAlreadyStaged(), nowNanos);
+          Optional.ofNullable(report.replacement())
+              .ifPresent(replacement -> lossMonitor.addReplacement(job, replacement));
+        }
       } else if (failure != null && failure.loss() != null) {
         if (!job.isRestarting) {
-          job.addLoss(delivery, failure.loss());
+          lossMonitor.addReportedLoss(job, delivery, failure.loss(), nowNanos);
           hasQueuedRecoveryWork = true;
         }
       } else if (failure != null) {
@@ -138,10 +151,16 @@ final class ReportHandler {
     int batchIndex = delivery.assignment.batchIndex();
     delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
     job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
-    if (job.recoveries.isLost(batchIndex)) {
-      job.addRecovery(batchIndex, nowNanos);
+    if (job.recovery.isLost(batchIndex)) {
+      job.recovery.endLoss(batchIndex, true, nowNanos);
+      job.recovery.copies.removeCopy(batchIndex);
       hasQueuedRecoveryWork = true;
     } else {
+      if (!delivery.getStage().isPublished) {
+        fragment
+            .files()
+            .forEach(file -> job.recovery.copies.addRecordedCopy(batchIndex, file.location()));
+      }
       job.collectingCount.incrementAndGet();
       if (!wasAlreadyStaged) {
         job.statistics.addBatch(delivery, fragment, nowNanos);

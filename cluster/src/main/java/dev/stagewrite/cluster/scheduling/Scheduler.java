@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.query.exchange.StageCopies;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final EventCounters counters;
   private final ReportHandler reportHandler;
   private final Dispatcher dispatcher;
+  private final LossMonitor lossMonitor;
   private final Speculator speculator;
   private final Preemptor preemptor;
   private final Map<WorkerVersions, WorkerVersions> internedVersions = new HashMap<>();
@@ -60,7 +62,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     this.counters = counters;
 
     this.dispatcher = new Dispatcher(epoch, counters);
-    this.reportHandler = new ReportHandler(dispatcher, counters, zombieListener);
+    this.lossMonitor = new LossMonitor(dispatcher);
+    this.reportHandler = new ReportHandler(dispatcher, lossMonitor, counters, zombieListener);
     this.speculator = new Speculator(dispatcher, counters);
     this.preemptor = new Preemptor(dispatcher, counters);
     this.lastTickNanos = nanoClock.getAsLong();
@@ -122,6 +125,19 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /**
+   * Suspends the recomputations of a resumed job until the returned action has received the copies
+   * of one of its opened stages.
+   */
+  public synchronized Consumer<StageCopies> expectCopies(JobSchedule job) {
+    job.recovery.loadingStageCount++;
+    return copies -> {
+      synchronized (this) {
+        lossMonitor.addStoredCopies(job, copies, nanoClock.getAsLong());
+      }
+    };
+  }
+
+  /**
    * Cancels a predecessor's attempts that no job has adopted, because their job ended or restarted
    * meanwhile. {@code loadingJobs} may still adopt theirs.
    */
@@ -164,6 +180,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     job.collectingCount.decrementAndGet();
     if (failure != null) {
       synchronized (this) {
+        lossMonitor.cancelRecovery(job, batchIndex, nanoClock.getAsLong());
         job.markMissing(batchIndex);
         reportHandler.countFailure(job, batchIndex, failure, null);
       }
@@ -186,6 +203,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         worker.isUnresponsive = true;
       }
     }
+    lossMonitor.runTick(nowNanos, elapsedNanos);
     if (!dispatcher.jobs.isEmpty()) {
       dispatcher.jobs.forEach(JobSchedule::adjustWindow);
       dispatchAll();
@@ -256,6 +274,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             registration.name(),
             registration.slotCount(),
             internedVersions.computeIfAbsent(registration.versions(), versions -> versions),
+            registration.instanceId(),
             sender);
     for (Assignment assignment : registration.uploading()) {
       Delivery delivery = new Delivery(assignment, worker, 1, nowNanos);
@@ -266,6 +285,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       worker.addPending(new Delivery(assignment, worker, 2, nowNanos), nowNanos);
     }
     dispatcher.addWorker(worker);
+    lossMonitor.addWorker(worker);
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
     return worker;

@@ -1,6 +1,8 @@
 package dev.stagewrite.cluster.scheduling;
 
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** The missing batches of one opened query stage, in one bit for each batch. */
@@ -13,8 +15,10 @@ final class StageSchedule {
   final BatchInputs inputs;
   final BatchTimings timings = new BatchTimings();
 
-  /** Its batches that wait for lost data. Meanwhile no further one starts, as it would fail too. */
-  int blockedCount;
+  /**
+   * The number of its batches that wait for lost data, by the worker that keeps their other input.
+   */
+  private final Map<WorkerSession, Integer> blockedCounts = new HashMap<>();
 
   private final int firstBatchIndex;
   private final int endOffset;
@@ -39,10 +43,8 @@ final class StageSchedule {
   /** Removes and returns the next batch that was never assigned, unless its input is being read. */
   OptionalInt pollBatch() {
     int offset = missingOffsets.nextSetBit(cursor);
-    if (offset < 0
-        || offset >= endOffset
-        || blockedCount > 0
-        || !inputs.prepareInput(firstBatchIndex + offset)) {
+    if (offset < 0 || offset >= endOffset || !inputs.prepareInput(firstBatchIndex + offset)) {
+
       return OptionalInt.empty();
     }
     cursor = offset + 1;
@@ -76,5 +78,22 @@ final class StageSchedule {
 
   void markMissing(int batchIndex) {
     missingOffsets.set(batchIndex - firstBatchIndex);
+  }
+
+  boolean hasMissingBatch() {
+    return !missingOffsets.isEmpty();
+  }
+
+  void addBlockedCount(WorkerSession worker, int increment) {
+    if (blockedCounts.merge(worker, increment, Integer::sum) == 0) {
+      blockedCounts.remove(worker);
+    }
+  }
+
+  /**
+   * Returns whether a worker keeps enough incomplete inputs to fill its slots after the recovery.
+   */
+  boolean isBlockedOn(WorkerSession worker) {
+    return blockedCounts.getOrDefault(worker, 0) >= worker.slotCount;
   }
 }

@@ -4,6 +4,8 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.core.exchange.LossUpdate;
+import dev.stagewrite.core.exchange.Replacement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A registered worker: what it holds, and the directives that have yet to be sent to it. */
 final class WorkerSession {
@@ -27,6 +30,9 @@ final class WorkerSession {
   final String name;
   final int slotCount;
   final WorkerVersions versions;
+
+  /** Null if the worker neither serves nor reads exchange data on workers. */
+  final @Nullable String instanceId;
 
   /** Every delivery that has not been reported or cancelled, by assignment id. */
   final Map<Long, Delivery> deliveries = new LinkedHashMap<>();
@@ -53,11 +59,18 @@ final class WorkerSession {
 
   private final List<Assignment> unsentAssignments = new ArrayList<>();
   private final List<Long> unsentCancellations = new ArrayList<>();
+  private final List<Replacement> unsentReplacements = new ArrayList<>();
+  private @Nullable Set<String> unsentLostInstanceIds;
   private long load;
   private double slowdown = 1;
 
   WorkerSession(
-      String name, int slotCount, WorkerVersions versions, Consumer<CoordinatorMessage> sender) {
+      String name,
+      int slotCount,
+      WorkerVersions versions,
+      @Nullable String instanceId,
+      Consumer<CoordinatorMessage> sender) {
+    this.instanceId = instanceId;
     this.versions = versions;
     this.name = name;
     this.slotCount = slotCount;
@@ -212,11 +225,39 @@ final class WorkerSession {
     unsentCancellations.add(assignmentId);
   }
 
+  /** The update precedes every assignment that is enqueued later. */
+  void enqueueLossUpdate(LossUpdate update) {
+    if (instanceId != null) {
+      unsentReplacements.addAll(update.replacements());
+      if (update.lostInstanceIds() != null) {
+        unsentLostInstanceIds = update.lostInstanceIds();
+      }
+    }
+  }
+
+  boolean hasLossUpdate() {
+    return unsentLostInstanceIds != null || !unsentReplacements.isEmpty();
+  }
+
+  long countPendingRecoveries() {
+    return Stream.concat(computing.stream(), waiting.stream())
+        .filter(delivery -> delivery.assignment.kind() == Assignment.Kind.RECOVERY)
+        .count();
+  }
+
   /** Sends the enqueued directives and {@code endedPlans} in one message. */
   void sendDirectives(long epoch, List<PlanKey> endedPlans) {
     sender.accept(
         new CoordinatorMessage(
-            epoch, List.copyOf(unsentAssignments), List.copyOf(unsentCancellations), endedPlans));
+            epoch,
+            List.copyOf(unsentAssignments),
+            List.copyOf(unsentCancellations),
+            endedPlans,
+            hasLossUpdate()
+                ? new LossUpdate(unsentLostInstanceIds, List.copyOf(unsentReplacements))
+                : null));
+    unsentLostInstanceIds = null;
+    unsentReplacements.clear();
     unsentAssignments.clear();
     unsentCancellations.clear();
   }

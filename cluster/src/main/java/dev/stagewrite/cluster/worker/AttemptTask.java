@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.execution.BatchRunner;
@@ -111,7 +112,14 @@ final class AttemptTask {
         if (getFetchPermits(batch) == 0) {
           releaseFetchPermits();
         }
-        sendReport(runBatch(job, batch).orElse(null), null, false);
+        Fragment fragment = runBatch(job, batch).orElse(null);
+        Replacement replacement =
+            assignment.kind() == Assignment.Kind.RECOVERY
+                ? batch.findReplacement().orElse(null)
+                : null;
+        listener.accept(
+            Event.of(
+                new WorkerMessage.Report(assignment.id(), fragment, null, false, replacement)));
       }
     } catch (RuntimeException | Error e) {
       sendReport(null, Failure.of(e), false);
@@ -162,7 +170,7 @@ final class AttemptTask {
 
   private int getFetchPermits(RunnableBatch batch) {
     // A repeated attempt must be able to overtake a fetch that hangs.
-    return assignment.mayBeStaged()
+    return assignment.mayBeStaged() || assignment.kind() == Assignment.Kind.RECOVERY
         ? 0
         : WorkerResources.getFetchPermits(batch.getInputSizeBytes());
   }

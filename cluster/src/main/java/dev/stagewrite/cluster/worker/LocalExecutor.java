@@ -5,11 +5,13 @@ import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,6 +24,7 @@ final class LocalExecutor implements AttemptExecutor {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final WorkerResources resources;
+  private final ExchangeStorage exchange;
   private final Consumer<Event> listener;
   private final ExecutorService attemptThreads =
       Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-attempt"));
@@ -33,6 +36,7 @@ final class LocalExecutor implements AttemptExecutor {
 
   LocalExecutor(Environment environment, WorkerSettings settings, Consumer<Event> listener) {
     this.listener = listener;
+    exchange = environment.exchange();
     resources = WorkerResources.of(environment, settings);
     ThreadPools.scheduleRepeatedly(
         releaserThread, RELEASE_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
@@ -46,6 +50,7 @@ final class LocalExecutor implements AttemptExecutor {
   @Override
   public synchronized void applyMessage(CoordinatorMessage message) {
     if (!attemptThreads.isShutdown()) {
+      Optional.ofNullable(message.lossUpdate()).ifPresent(exchange::applyUpdate);
       message.assignments().forEach(this::startTask);
       message.cancelledIds().forEach(this::cancelTask);
       message.endedPlans().forEach(resources.runners()::markEnded);

@@ -12,13 +12,18 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeSettings;
+import dev.stagewrite.core.exchange.LossUpdate;
+import dev.stagewrite.core.exchange.Replacement;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -49,6 +54,9 @@ final class ProcessExecutor implements AttemptExecutor {
   /** From this many crashes, an attempt does not run beside another that has as many. */
   private static final int SERIAL_CRASH_COUNT = 2;
 
+  /** A new process that lacks an earlier replacement causes one more recomputation. */
+  private static final int REPLACEMENT_LIMIT = 50_000;
+
   private final WorkerSettings settings;
   private final @Nullable ExchangeSettings exchange;
   private final Consumer<Event> listener;
@@ -63,6 +71,8 @@ final class ProcessExecutor implements AttemptExecutor {
   private final Map<Optional<JobKey>, Child> children = new HashMap<>();
 
   private final Map<JobKey, Long> suspicionEndTicks = new HashMap<>();
+  private final Deque<Replacement> replacements = new ArrayDeque<>();
+  private @Nullable Set<String> lostInstanceIds;
   private long currentTick;
   private boolean isClosed;
 
@@ -106,6 +116,11 @@ final class ProcessExecutor implements AttemptExecutor {
                 listener.accept(event);
               },
               exit -> handleExit(this, exit));
+      if (lostInstanceIds != null) {
+        process.sendMessage(
+            CoordinatorMessage.ofLossUpdate(
+                new LossUpdate(lostInstanceIds, List.copyOf(replacements))));
+      }
     }
 
     List<Attempt> listAttempts() {
@@ -128,6 +143,7 @@ final class ProcessExecutor implements AttemptExecutor {
 
   @Override
   public synchronized void applyMessage(CoordinatorMessage message) {
+    Optional.ofNullable(message.lossUpdate()).ifPresent(this::applyLossUpdate);
     message
         .assignments()
         .forEach(assignment -> attempts.put(assignment.id(), new Attempt(assignment)));
@@ -146,6 +162,19 @@ final class ProcessExecutor implements AttemptExecutor {
       children.values().forEach(child -> child.process.sendMessage(releases));
     }
     dispatchAttempts();
+  }
+
+  private void applyLossUpdate(LossUpdate update) {
+    if (update.lostInstanceIds() != null) {
+      lostInstanceIds = update.lostInstanceIds();
+    }
+    replacements.addAll(update.replacements());
+    while (replacements.size() > REPLACEMENT_LIMIT) {
+      replacements.remove();
+    }
+    children
+        .values()
+        .forEach(child -> child.process.sendMessage(CoordinatorMessage.ofLossUpdate(update)));
   }
 
   private List<Attempt> selectAttempts(Predicate<Attempt> condition) {

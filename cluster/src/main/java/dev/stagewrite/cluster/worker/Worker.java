@@ -49,6 +49,7 @@ public final class Worker
 
   private final ScratchDirectory scratch;
   private final WorkerSettings settings;
+  private final @Nullable String instanceId;
   private final AttemptExecutor executor;
   private final ScheduledExecutorService senderThread =
       Executors.newSingleThreadScheduledExecutor(
@@ -93,7 +94,9 @@ public final class Worker
   /** Creates a worker without connections that runs SQL in this process. */
   public Worker(Environment environment, WorkerSettings settings) {
     this(
-        settings, (ownSettings, listener) -> new LocalExecutor(environment, ownSettings, listener));
+        settings,
+        environment.exchange().findInstanceId().orElse(null),
+        (ownSettings, listener) -> new LocalExecutor(environment, ownSettings, listener));
   }
 
   /**
@@ -108,14 +111,19 @@ public final class Worker
    * As {@link #Worker(WorkerSettings)}. Without {@code exchange}, all exchange data is replicated.
    */
   public Worker(WorkerSettings settings, @Nullable ExchangeSettings exchange) {
-    this(settings, (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener));
+    this(
+        settings,
+        exchange == null ? null : exchange.address().instanceId(),
+        (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener));
   }
 
   private Worker(
       WorkerSettings settings,
+      @Nullable String instanceId,
       BiFunction<WorkerSettings, Consumer<AttemptExecutor.Event>, AttemptExecutor>
           executorFactory) {
     this.settings = settings;
+    this.instanceId = instanceId;
     try {
       scratch = new ScratchDirectory(settings.scratchRoot());
     } catch (StagewriteException e) {
@@ -219,7 +227,11 @@ public final class Worker
       message.cancelledIds().forEach(this::removeAssignment);
       executor.applyMessage(
           new CoordinatorMessage(
-              message.epoch(), accepted, message.cancelledIds(), message.endedPlans()));
+              message.epoch(),
+              accepted,
+              message.cancelledIds(),
+              message.endedPlans(),
+              message.lossUpdate()));
     } else {
       sendStandbyHeartbeat(link);
     }
@@ -364,7 +376,8 @@ public final class Worker
         settings.slotCount(),
         pending,
         uploading,
-        new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS));
+        new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS),
+        instanceId);
   }
 
   /** The connection to one coordinator. */

@@ -13,6 +13,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.query.QueryRequest;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +37,7 @@ class ClusterSimulationTest {
   private static final Duration TERMINATION_TIMEOUT = Duration.ofMinutes(5);
 
   private final TestTable table = new TestTable();
+  private final SimulatedDisks disks = new SimulatedDisks(table.store);
   private final Map<Coordinator, SimulatedNetwork.Node> coordinators = new LinkedHashMap<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<String, JobProgress> progressByJobId = new TreeMap<>();
@@ -61,7 +63,7 @@ class ClusterSimulationTest {
         new Coordinator(
             node.environment,
             node,
-            new SimulatedBackend(node.environment),
+            new SimulatedBackend(node.environment, disks),
             new CoordinatorSettings(
                 node.environment.store(),
                 TestTable.LOCATION.resolve("_cluster"),
@@ -78,7 +80,7 @@ class ClusterSimulationTest {
   }
 
   private void startWorker(String name) {
-    SimulatedWorker worker = new SimulatedWorker(network, name);
+    SimulatedWorker worker = new SimulatedWorker(network, disks, name);
     workers.add(worker);
     coordinators.forEach((coordinator, node) -> worker.new Connection(coordinator, node));
     worker.node.exitActions.add(

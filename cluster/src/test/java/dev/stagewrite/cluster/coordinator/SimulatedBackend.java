@@ -17,6 +17,7 @@ import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.core.job.StageRecord;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
@@ -25,16 +26,19 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
+import dev.stagewrite.query.exchange.StageCopies;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -52,7 +56,10 @@ final class SimulatedBackend implements JobBackend {
 
   private final Environment environment;
 
-  SimulatedBackend(Environment environment) {
+  private final SimulatedDisks disks;
+
+  SimulatedBackend(Environment environment, SimulatedDisks disks) {
+    this.disks = disks;
     this.environment = environment;
   }
 
@@ -185,7 +192,24 @@ final class SimulatedBackend implements JobBackend {
 
       @Override
       public boolean isReplicated(int stageIndex) {
-        return stageIndex % 3 != 0;
+        return SimulatedDisks.isReplicated(stageIndex);
+      }
+
+      @Override
+      public StageCopies readCopies(int stageIndex, BitSet missingOffsets) {
+        Map<Integer, Location> locations = new TreeMap<>();
+        int firstIndex = job.getPlan().stages().get(stageIndex).firstBatchIndex();
+        for (int offset = 0; offset < job.findBatchCount(stageIndex).orElseThrow(); offset++) {
+          if (!missingOffsets.get(offset)) {
+            job.findFragment(firstIndex + offset, null)
+                .ifPresent(
+                    fragment ->
+                        locations.put(
+                            fragment.batchIndex(),
+                            disks.getDiskLocation(fragment.files().get(0).location())));
+          }
+        }
+        return new StageCopies(locations, List.of());
       }
 
       @Override

@@ -38,6 +38,8 @@ final class SimulatedWorker {
   int computedCount;
 
   private final SimulatedNetwork network;
+  private final SimulatedDisks disks;
+  private final String instanceId;
   private final String name;
   private final int slotCount;
   private final Set<Long> runningIds = new LinkedHashSet<>();
@@ -46,11 +48,14 @@ final class SimulatedWorker {
   private Connection registeredConnection;
   private long registeredEpoch;
 
-  SimulatedWorker(SimulatedNetwork network, String name) {
+  SimulatedWorker(SimulatedNetwork network, SimulatedDisks disks, String name) {
+    this.disks = disks;
+    this.instanceId = disks.createInstanceId();
     this.network = network;
     this.name = name;
     this.node = network.new Node();
     this.slotCount = 1 + network.random.nextInt(3);
+    node.exitActions.add(() -> disks.deleteDisk(instanceId));
     node.scheduleRepeatedly(Duration.ofMillis(500), () -> false, this::sendMessage);
   }
 
@@ -158,7 +163,8 @@ final class SimulatedWorker {
         return new WorkerMessage.Report(assignment.id(), staged.get(), null, true);
       }
       computedCount++;
-      return SimulatedBackend.runBatch(job, assignment);
+      return disks.addObject(
+          job, assignment, SimulatedBackend.runBatch(job, assignment), instanceId);
     } catch (RuntimeException e) {
       return new WorkerMessage.Report(assignment.id(), null, Failure.of(e), false);
     }
@@ -183,7 +189,8 @@ final class SimulatedWorker {
                       .sorted(Comparator.comparing(held -> !runningIds.contains(held.id())))
                       .toList(),
                   List.copyOf(unsentReports.keySet()),
-                  new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, Set.of()));
+                  new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, Set.of()),
+                  instanceId);
       connection.sender.accept(
           new WorkerMessage(
               epoch,

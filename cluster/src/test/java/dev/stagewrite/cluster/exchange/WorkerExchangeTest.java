@@ -50,6 +50,8 @@ class WorkerExchangeTest {
   private final List<ExchangeServer> servers = new ArrayList<>();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
+  private final Set<InterceptingObjectStore.Operation> hintOperations =
+      ConcurrentHashMap.newKeySet();
   private volatile Runnable beforeSecondStage = () -> {};
   @TempDir private Path directory;
   private ClusterFixture cluster;
@@ -102,6 +104,24 @@ class WorkerExchangeTest {
   }
 
   @Test
+  void replacesTheDataOfALostWorkerOnAnotherDisk() throws Exception {
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    beforeSecondStage =
+        () -> {
+          connection.close();
+          servers.get(0).close();
+        };
+
+    runJob();
+
+    assertThat(hintOperations)
+        .contains(InterceptingObjectStore.Operation.PUT)
+        .doesNotContain(InterceptingObjectStore.Operation.GET);
+    assertThat(storedExchangeObjects).isEmpty();
+  }
+
+  @Test
   void workerThatOthersCannotReadTurnsToTheStore() throws Exception {
     startWorker("another-token");
     startWorker(ClusterFixture.TOKEN);
@@ -120,7 +140,7 @@ class WorkerExchangeTest {
         new File(servers.get(workerIndex).toSettings(ExchangeMode.WORKERS).directory()).list());
   }
 
-  private void startWorker(String acceptedToken) {
+  private WorkerServer startWorker(String acceptedToken) {
     String host = "127.0.0.1";
     Environment environment =
         Environment.of(
@@ -131,6 +151,9 @@ class WorkerExchangeTest {
                 if (operation == Operation.PUT
                     && location.uri().matches(".*/_exchange/.*/\\d+-[^/]+")) {
                   storedExchangeObjects.add(location);
+                }
+                if (location.getName().startsWith("hint-")) {
+                  hintOperations.add(operation);
                 }
                 return request.apply(cluster.getEnvironment().store());
               }
@@ -155,12 +178,14 @@ class WorkerExchangeTest {
                         Objects.toString(certificate, "")))),
             new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
-    resources.push(
+    WorkerServer connection =
         new WorkerServer(
             worker,
             new ClusterAccess(cluster.getEndpoints(), ClusterFixture.TOKEN, null),
-            new ServerSettings(host, 0, ClusterFixture.TOKEN, null, null, null)));
+            new ServerSettings(host, 0, ClusterFixture.TOKEN, null, null, null));
+    resources.push(connection);
     ClusterFixture.waitUntil(() -> worker.getStatus().epoch() > 0);
+    return connection;
   }
 
   private void runJob() throws Exception {

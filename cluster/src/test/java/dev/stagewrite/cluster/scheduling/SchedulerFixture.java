@@ -9,12 +9,15 @@ import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.exchange.LossUpdate;
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,11 +32,16 @@ abstract class SchedulerFixture {
   final List<Integer> collectedIndexes = new ArrayList<>();
   final List<Failure> jobFailures = new ArrayList<>();
   final List<FakeWorker> workers = new ArrayList<>();
+  final List<List<Integer>> restarts = new ArrayList<>();
   boolean isCommitterStalled;
+  boolean isPublishing = true;
 
   final class FakeWorker {
     final List<Assignment> held = new ArrayList<>();
     final MessageEndpoint.Receiver<WorkerMessage> connection;
+    final String instanceId = Integer.toHexString(workers.size());
+    final List<Replacement> replacements = new ArrayList<>();
+    Set<String> lostInstanceIds = Set.of();
     boolean isSilent;
 
     FakeWorker(int slotCount, Assignment... adopted) {
@@ -45,6 +53,12 @@ abstract class SchedulerFixture {
       connection =
           scheduler.acceptConnection(
               message -> {
+                LossUpdate update = message.lossUpdate();
+                if (update != null) {
+                  replacements.addAll(update.replacements());
+                  lostInstanceIds =
+                      Objects.requireNonNullElse(update.lostInstanceIds(), lostInstanceIds);
+                }
                 held.addAll(message.assignments());
                 held.removeIf(assignment -> message.cancelledIds().contains(assignment.id()));
               });
@@ -52,7 +66,12 @@ abstract class SchedulerFixture {
           new WorkerMessage(
               EPOCH,
               new WorkerMessage.Registration(
-                  "worker-" + workers.size(), slotCount, List.of(adopted), List.of(), versions),
+                  "worker-" + workers.size(),
+                  slotCount,
+                  List.of(adopted),
+                  List.of(),
+                  versions,
+                  instanceId),
               List.of(),
               List.of(),
               List.of(),
@@ -105,7 +124,12 @@ abstract class SchedulerFixture {
         job,
         List.of(
             new OpenedStage(
-                stageIndex, firstBatchIndex, true, missingOffsets, null, BatchInputs.NONE)));
+                stageIndex,
+                firstBatchIndex,
+                isPublishing,
+                missingOffsets,
+                null,
+                BatchInputs.NONE)));
   }
 
   JobSchedule addJob(String jobId, int batchCount, int priority, InjectedFaults faults) {
@@ -131,7 +155,12 @@ abstract class SchedulerFixture {
 
               @Override
               public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
-                throw new AssertionError("No data was lost");
+                restarts.add(List.of(lostBatchIndex, consumerBatchIndex));
+              }
+
+              @Override
+              public List<Integer> listReaders(int stageIndex) {
+                return List.of(stageIndex + 1);
               }
 
               @Override

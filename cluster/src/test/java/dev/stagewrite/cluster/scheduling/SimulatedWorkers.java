@@ -67,6 +67,11 @@ final class SimulatedWorkers {
             InjectedFaults.NONE,
             new JobListener() {
               @Override
+              public List<Integer> listReaders(int stageIndex) {
+                return List.of();
+              }
+
+              @Override
               public void collectFragment(Fragment fragment) {
                 stagedBatchCount++;
               }

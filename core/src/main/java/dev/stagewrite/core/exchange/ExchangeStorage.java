@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
@@ -148,6 +149,17 @@ public final class ExchangeStorage {
    */
   public boolean expectsAnnouncement(Location location) {
     return hasReceivedUpdate && WorkerObject.findObject(location).isPresent();
+  }
+
+  /**
+   * Returns whether this worker keeps its objects on its disk, and advertises a loopback address.
+   */
+  public boolean isConfinedToMachine() {
+    if (worker == null || worker.settings().mode() != ExchangeMode.WORKERS) {
+      return false;
+    }
+    InetSocketAddress address = new InetSocketAddress(worker.settings().address().host(), 0);
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
   }
 
   /** Returns the id that the names of the objects on this worker's disk end with. */

@@ -68,7 +68,12 @@ public record StageLayout(
    * treats it as a record.
    */
   public Location getExchangeIndex(String name) {
-    return getRecordPrefix("exchange").resolve(name);
+    return getExchangeIndexPrefix().resolve(name);
+  }
+
+  /** Returns the prefix of the keys of {@link #getExchangeIndex}. */
+  public Location getExchangeIndexPrefix() {
+    return getRecordPrefix("exchange");
   }
 
   private boolean isInDataPrefix() {

@@ -20,6 +20,7 @@ import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.ReadMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -214,6 +215,46 @@ public final class ExchangeIndex {
       }
     }
     return ranges;
+  }
+
+  /**
+   * Returns, by batch index, the recorded objects of a stage's batches outside {@code
+   * missingOffsets}.
+   */
+  Map<Integer, Location> readLocations(int stageIndex, BitSet missingOffsets) {
+    Map<Integer, Location> locations = new ConcurrentHashMap<>();
+    getParallelism()
+        .limitTo(GROUP_CONCURRENCY)
+        .forEach(
+            listGroups(stageIndex, ExchangeRange.ofAll(stages.readBatchCount(stageIndex))),
+            key -> {
+              int firstOffset = key.groupIndex() * groupSize;
+              List<Integer> stagedIndexes =
+                  IntStream.range(firstOffset, firstOffset + countBatches(key))
+                      .filter(offset -> !missingOffsets.get(offset))
+                      .mapToObj(offset -> getFirstBatchIndex(stageIndex) + offset)
+                      .toList();
+              if (stagedIndexes.size() == countBatches(key)) {
+                for (IndexGroup.Producer producer : getGroup(key).producers()) {
+                  if (producer.location() != null) {
+                    locations.put(producer.batchIndex(), producer.location());
+                  }
+                }
+              } else {
+                getParallelism()
+                    .forEach(
+                        stagedIndexes,
+                        index ->
+                            job.findFragment(index, null)
+                                .ifPresent(
+                                    fragment ->
+                                        fragment
+                                            .files()
+                                            .forEach(
+                                                file -> locations.put(index, file.location()))));
+              }
+            });
+    return locations;
   }
 
   private List<GroupKey> listGroups(int stageIndex, ExchangeRange range) {

@@ -6,12 +6,16 @@ import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * overwrites the hint. It is trusted only if its rows are those of the record.
  */
 public record LocationHint(Location location, ExchangeOutput output) {
+  private static final Pattern NAME = Pattern.compile("hint-(\\d{1,10})");
   private static final RecordFormat<LocationHint> FORMAT =
       RecordFormat.of("location hint", LocationHint.class, 2);
 
@@ -45,22 +50,52 @@ public record LocationHint(Location location, ExchangeOutput output) {
 
   /** Returns the hint of a lost object, if it names another object with the same rows. */
   static Optional<LocationHint> findHint(Job job, ObjectRange lost) {
-    Optional<LocationHint> hint;
-    try {
-      hint = FORMAT.findRecord(job.getTable().getStore(), getKey(job, lost.batchIndex()));
-    } catch (StagewriteException e) {
-      if (!ExchangeStorage.indicatesLoss(e)) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-    return hint.filter(found -> !found.location.equals(lost.location()))
+    return readHint(job, lost.batchIndex())
+        .filter(found -> !found.location.equals(lost.location()))
         .filter(
             found ->
                 job.findFragment(lost.batchIndex(), null)
                     .map(ExchangeOutput::of)
                     .filter(found.output::hasSameRows)
                     .isPresent());
+  }
+
+  private static Optional<LocationHint> readHint(Job job, int batchIndex) {
+    try {
+      return FORMAT.findRecord(job.getTable().getStore(), getKey(job, batchIndex));
+    } catch (StagewriteException e) {
+      if (!ExchangeStorage.indicatesLoss(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the replacements in a stage. One that a stale listing omits is computed again. */
+  static List<Replacement> listReplacements(Job job, int stageIndex) {
+    List<Integer> batchIndexes = new ArrayList<>();
+    job.getTable()
+        .getStore()
+        .forEachPage(
+            job.getStageLayout(stageIndex).getExchangeIndexPrefix(),
+            ObjectStore.Depth.DESCENDANTS,
+            page ->
+                page.objects().stream()
+                    .map(object -> NAME.matcher(object.location().getName()))
+                    .filter(Matcher::matches)
+                    .forEach(name -> batchIndexes.add(Integer.valueOf(name.group(1)))));
+    return job
+        .getTable()
+        .getEnvironment()
+        .parallelism()
+        .map(
+            batchIndexes,
+            index ->
+                readHint(job, index)
+                    .flatMap(hint -> job.findFragment(index, null).flatMap(hint::toReplacement)))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Returns whether a batch's object has been replaced before. */

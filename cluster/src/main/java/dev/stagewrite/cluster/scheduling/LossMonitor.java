@@ -1,0 +1,136 @@
+package dev.stagewrite.cluster.scheduling;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.core.exchange.LossUpdate;
+import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.query.exchange.StageCopies;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the recomputation of a worker's exchange data as soon as the worker is gone, and tells all
+ * workers of losses and replacements (journal/exchange-recovery.md).
+ */
+final class LossMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LossMonitor.class);
+
+  /**
+   * The time that workers have to register in a new term. A later registration withdraws the loss.
+   */
+  private static final long REGISTRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Replacements within this interval share a message. */
+  private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Dispatcher dispatcher;
+
+  /** The workers whose absence is a loss even before the registration timeout. */
+  private final Set<String> expectedHolders = new HashSet<>();
+
+  private Set<String> lostHolders = Set.of();
+  private long termNanos;
+  private long nextUpdateNanos;
+
+  LossMonitor(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  void addWorker(WorkerSession worker) {
+    Optional.ofNullable(worker.instanceId).ifPresent(this::expectHolder);
+    worker.enqueueLossUpdate(
+        new LossUpdate(
+            lostHolders,
+            dispatcher.jobs.stream()
+                .flatMap(job -> job.recovery.copies.listReplacements().stream())
+                .toList()));
+  }
+
+  private void expectHolder(String instanceId) {
+    if (termNanos < REGISTRATION_TIMEOUT_NANOS) {
+      expectedHolders.add(instanceId);
+    }
+  }
+
+  void addReportedLoss(
+      JobSchedule job, Delivery consumer, Failure.ExchangeLoss loss, long nowNanos) {
+    loss.batchIndexes()
+        .forEach(index -> job.recovery.copies.findHolder(index).ifPresent(this::expectHolder));
+    job.recovery.addReportedLoss(consumer, loss, nowNanos);
+  }
+
+  void addReplacement(JobSchedule job, Replacement replacement) {
+    job.recovery.copies.addReplacement(replacement);
+    LossUpdate update = new LossUpdate(null, List.of(replacement));
+    dispatcher.workers.forEach(worker -> worker.enqueueLossUpdate(update));
+  }
+
+  /** Takes the copies that one stage of a resumed job had before this term. */
+  void addStoredCopies(JobSchedule job, StageCopies stored, long nowNanos) {
+    for (Replacement replacement : stored.replacements()) {
+      if (!job.recovery.copies.hasReplacement(replacement.batchIndex())) {
+        addReplacement(job, replacement);
+        cancelRecovery(job, replacement.batchIndex(), nowNanos);
+      }
+    }
+    stored.recordedLocations().forEach(job.recovery.copies::addRecordedCopy);
+    job.recovery.loadingStageCount--;
+    nextUpdateNanos = 0;
+  }
+
+  void runTick(long nowNanos, long elapsedNanos) {
+    termNanos += elapsedNanos;
+    Set<String> absentHolders = findAbsentHolders();
+    if (!absentHolders.equals(lostHolders)) {
+      if (!lostHolders.containsAll(absentHolders)) {
+        LOGGER.info("The exchange data of workerCount={} is lost", absentHolders.size());
+      }
+      Set<String> returnedHolders = new HashSet<>(lostHolders);
+      returnedHolders.removeAll(absentHolders);
+      for (JobSchedule job : dispatcher.jobs) {
+        job.recovery
+            .copies
+            .listBatches(returnedHolders)
+            .forEach(index -> cancelRecovery(job, index, nowNanos));
+      }
+      lostHolders = Set.copyOf(absentHolders);
+      dispatcher.workers.forEach(
+          worker -> worker.enqueueLossUpdate(new LossUpdate(lostHolders, List.of())));
+    } else if (termNanos < nextUpdateNanos) {
+      return;
+    }
+    nextUpdateNanos = termNanos + UPDATE_INTERVAL_NANOS;
+    for (JobSchedule job : dispatcher.jobs) {
+      job.recovery.updateLosses(lostHolders).forEach(index -> cancelRecovery(job, index, nowNanos));
+    }
+    dispatcher.sendLossUpdates();
+  }
+
+  private Set<String> findAbsentHolders() {
+    Set<String> holders = new HashSet<>();
+    dispatcher.jobs.forEach(job -> holders.addAll(job.recovery.copies.getHolders()));
+    if (termNanos < REGISTRATION_TIMEOUT_NANOS) {
+      holders.retainAll(expectedHolders);
+    }
+    if (!holders.isEmpty()) {
+      dispatcher.workers.stream()
+          .filter(worker -> !worker.isUnresponsive)
+          .forEach(worker -> holders.remove(worker.instanceId));
+    }
+    return holders;
+  }
+
+  /** Ends the loss of a batch, if it is lost, without recomputing it. */
+  void cancelRecovery(JobSchedule job, int batchIndex, long nowNanos) {
+    if (job.recovery.isLost(batchIndex)) {
+      job.recovery.endLoss(batchIndex, false, nowNanos);
+      job.getAttempts(batchIndex).stream()
+          .filter(attempt -> !attempt.assignment.isInjected())
+          .forEach(attempt -> dispatcher.cancelDelivery(attempt, nowNanos));
+    }
+  }
+}

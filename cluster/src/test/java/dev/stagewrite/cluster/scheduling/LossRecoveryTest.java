@@ -1,0 +1,209 @@
+package dev.stagewrite.cluster.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.StagedFile;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.exchange.StageCopies;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Loses workers that hold exchange data. Stage {@code n} reads stage {@code n - 1}, and starts at
+ * batch {@code 100 * n}.
+ */
+class LossRecoveryTest extends SchedulerFixture {
+  private FakeWorker lost;
+  private FakeWorker first;
+  private FakeWorker second;
+
+  @BeforeEach
+  void startWorkers() {
+    isPublishing = false;
+    lost = new FakeWorker(1);
+    first = new FakeWorker(1);
+    second = new FakeWorker(1);
+  }
+
+  @Test
+  void recomputesAheadOfConsumersOnAllWorkersAndResumesConsumerOnItsWorker() {
+    JobSchedule job = addJob(6);
+    List<Integer> lostIndexes = finishStage();
+    openStage(job, 1, 100, 50);
+    disconnectWorker();
+
+    assertThat(first.lostInstanceIds).containsExactly(lost.instanceId);
+    assertThat(List.of(getRecovery(first), getRecovery(second)))
+        .allMatch(Assignment::isUrgent)
+        .map(Assignment::batchIndex)
+        .containsExactlyInAnyOrderElementsOf(lostIndexes);
+
+    List<Assignment> consumers =
+        first.held.stream().filter(held -> held.batchIndex() >= 100).toList();
+    consumers.forEach(consumer -> reportLoss(first, consumer, lostIndexes, true));
+    reportSuccess(first, getRecovery(first));
+    assertThat(first.getIndexes())
+        .doesNotContainAnyElementsOf(consumers.stream().map(Assignment::batchIndex).toList());
+    reportSuccess(second, getRecovery(second));
+
+    assertThat(first.getIndexes())
+        .containsAll(consumers.stream().map(Assignment::batchIndex).toList());
+    assertThat(first.replacements)
+        .map(Replacement::batchIndex)
+        .containsExactlyInAnyOrderElementsOf(lostIndexes);
+    assertThat(new FakeWorker(1).replacements).hasSameElementsAs(first.replacements);
+    assertThat(collectedIndexes).hasSize(6);
+  }
+
+  @Test
+  void recomputesWhileTheProducerStageRuns() {
+    addJob(50);
+    Assignment staged = lost.held.get(0);
+    reportSuccess(lost, staged);
+    disconnectWorker();
+    assertThat(listRecoveries()).containsExactly(staged.batchIndex());
+  }
+
+  @Test
+  void recomputesLostInputsOfLostBatchesUntilNoStageNeedsThem() {
+    JobSchedule job = addJob(3);
+    List<Integer> lostIndexes = new ArrayList<>(finishStage());
+    openStage(job, 1, 100, 3);
+    lostIndexes.addAll(finishStage());
+    disconnectWorker();
+    assertThat(listRecoveries()).hasSize(2).hasSameElementsAs(lostIndexes);
+
+    openStage(job, 2, 200, 0);
+    advanceClock(1000);
+    assertThat(listRecoveries()).isEmpty();
+  }
+
+  @Test
+  void withdrawsTheLossOfAWorkerThatAnswersAgain() {
+    addJob(3);
+    List<Integer> lostIndexes = finishStage();
+    lost.isSilent = true;
+    advanceClock(5100);
+    assertThat(listRecoveries()).isEqualTo(lostIndexes);
+
+    lost.isSilent = false;
+    advanceClock(20);
+    assertThat(listRecoveries()).isEmpty();
+    assertThat(first.lostInstanceIds).isEmpty();
+  }
+
+  @Test
+  void successorRecomputesOnlyUnreplacedObjectsOfWorkersThatDoNotRegister() {
+    Replacement replacement = new Replacement(1, getLocation(first.instanceId), true);
+    scheduler
+        .expectCopies(addJob(0))
+        .accept(
+            new StageCopies(
+                Map.of(
+                    0, getLocation("ff"), 1, getLocation("ff"), 2, getLocation(second.instanceId)),
+                List.of(replacement)));
+    advanceClock(1000);
+    assertThat(listRecoveries()).isEmpty();
+    assertThat(second.replacements).containsExactly(replacement);
+    advanceClock(1100);
+    assertThat(listRecoveries()).containsExactly(0);
+  }
+
+  @Test
+  void restartsAnIrreproducibleStageOnlyForAConsumerWithoutRecord() {
+    JobSchedule job = addJob(3);
+    List<Integer> lostIndexes = finishStage();
+    disconnectWorker();
+    reportLoss(first, getRecovery(first), lostIndexes, false);
+    advanceClock(1000);
+    assertThat(restarts).isEmpty();
+    assertThat(listRecoveries()).isEmpty();
+
+    openStage(job, 1, 100, 1);
+    reportLoss(first, first.held.get(0), lostIndexes, true);
+    reportLoss(first, getRecovery(first), lostIndexes, false);
+    assertThat(restarts).containsExactly(List.of(lostIndexes.get(0), 100));
+  }
+
+  /** Stages all batches in rounds, and returns those of {@code lost}. */
+  private List<Integer> finishStage() {
+    List<Integer> lostIndexes = new ArrayList<>();
+    while (!lost.held.isEmpty()) {
+      lostIndexes.add(lost.held.get(0).batchIndex());
+      workers.forEach(worker -> reportSuccess(worker, worker.held.get(0)));
+    }
+    return lostIndexes;
+  }
+
+  private void disconnectWorker() {
+    workers.remove(lost);
+    lost.connection.closeConnection();
+    advanceClock(20);
+  }
+
+  private static Stream<Assignment> streamRecoveries(FakeWorker worker) {
+    return worker.held.stream().filter(held -> held.kind() == Assignment.Kind.RECOVERY);
+  }
+
+  private static Assignment getRecovery(FakeWorker worker) {
+    return streamRecoveries(worker).findFirst().orElseThrow();
+  }
+
+  private List<Integer> listRecoveries() {
+    return workers.stream()
+        .flatMap(LossRecoveryTest::streamRecoveries)
+        .map(Assignment::batchIndex)
+        .distinct()
+        .toList();
+  }
+
+  private static Location getLocation(String instanceId) {
+    return new Location("s3://warehouse/table/stage/00/object@http,worker,1," + instanceId);
+  }
+
+  private static void reportSuccess(FakeWorker worker, Assignment assignment) {
+    Location location = getLocation(worker.instanceId);
+    int index = assignment.batchIndex();
+    worker.held.remove(assignment);
+    worker.sendEvents(
+        List.of(),
+        List.of(
+            new WorkerMessage.Report(
+                assignment.id(),
+                new Fragment(
+                    index,
+                    1,
+                    null,
+                    "attempt",
+                    List.of(new StagedFile(location, 1, 0, FileMetrics.ofRowCount(1))),
+                    null),
+                null,
+                false,
+                assignment.kind() == Assignment.Kind.RECOVERY
+                    ? new Replacement(index, location, true)
+                    : null)));
+  }
+
+  private static void reportLoss(
+      FakeWorker worker, Assignment assignment, List<Integer> lostIndexes, boolean isRecoverable) {
+    Failure failure =
+        new Failure(
+            ErrorCode.FRAGMENTS_MISSING,
+            "lost",
+            new Failure.ExchangeLoss(lostIndexes, isRecoverable));
+    worker.held.remove(assignment);
+    worker.sendEvents(
+        List.of(), List.of(new WorkerMessage.Report(assignment.id(), null, failure, false)));
+  }
+}
