@@ -41,6 +41,7 @@ public record SuiteRunner(
   private void timeRun(
       SuiteQuery query, ResultChecker checker, EngineSpec spec, Engine engine, boolean isWarmUp)
       throws IOException, InterruptedException {
+    long startMillis = System.currentTimeMillis();
     Engine.TimedWrite write =
         engine.timeWrite(
             query,
@@ -51,11 +52,12 @@ public record SuiteRunner(
         new SuiteReport.Run(
             write.wallSeconds(), write.cpuSeconds(), checker.checkAndDeleteFiles(write.metadata()));
     System.out.printf(
-        "%s %s%s: %s, %s%n",
+        "%s %s%s: %s, from %d ms, %s%n",
         query.name(),
         spec.formatName(),
         isWarmUp ? " warm-up" : "",
         run.formatFigures(),
+        startMillis,
         write.details());
     if (!isWarmUp) {
       report.addRun(query, spec.formatName(), run);
