@@ -282,5 +282,5 @@ only the `--dry-run` fields that the changelog lists are gone. Its Spark connect
 - A single-node store does not reset an empty vote file, because its election would start below its log's term. Its disk would have to
   fill between the opening of its database and its election.
 - A coordinator that has not yet seen a job's end logs missing files as failures, after `gc` has deleted them. Clients get the right outcome.
-- With TLS, one GET logged a `NullPointerException` inside Vert.x as a paused store resumed. It also occurs without TLS, while reads time out. No read failed; the cause was not examined.
+- With TLS, one GET logged a `NullPointerException` inside Vert.x as a paused store resumed. It also occurs without TLS, while reads time out. No read failed; Vert.x's `sendFile` throws it on a connection that is closing, which the store now treats as a disconnect.
 - The Spark writer runs in local mode, so it loses no executor.

@@ -11,6 +11,7 @@ import io.vertx.core.VertxException;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,12 +173,16 @@ final class S3Handler implements Handler<HttpServerRequest> {
             ? known
             : S3Error.INTERNAL_ERROR.createException(
                 "The request failed; the node's log has the cause");
+    // While a connection is closing, Vert.x's sendFile throws a NullPointerException, and the
+    // response is not yet marked as closed.
+    boolean isClosed =
+        response.closed() || !((ConnectionBase) http.connection()).channel().isActive();
     boolean isDisconnect =
         response.headWritten() && (cause instanceof IOException || cause instanceof VertxException);
-    if (!(cause instanceof StoreException) && !response.closed() && !isDisconnect) {
+    if (!(cause instanceof StoreException) && !isClosed && !isDisconnect) {
       LOGGER.warn("{} {} failed: {}", http.method(), http.path(), cause.toString());
     }
-    if (response.headWritten() || response.closed()) {
+    if (response.headWritten() || isClosed) {
       http.connection().close();
       return error.getStatus();
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** A backend in memory, whose futures complete in a later turn of the event loop. */
@@ -29,6 +30,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   volatile CachePolicy lastCachePolicy = CachePolicy.KEEP;
   final AtomicInteger openWriterCount = new AtomicInteger();
   volatile boolean isReady = true;
+  volatile BiFunction<WriteStream<Buffer>, Buffer, Future<Void>> valueSender = WriteStream::end;
 
   private <T> Future<T> runLater(Supplier<T> action) {
     return Future.future(
@@ -127,7 +129,8 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public Future<Void> sendValue(Entry entry, long offset, long length, WriteStream<Buffer> output) {
-    return output.end(
+    return valueSender.apply(
+        output,
         Buffer.buffer(Arrays.copyOfRange(entry.locator(), (int) offset, (int) (offset + length))));
   }
 
