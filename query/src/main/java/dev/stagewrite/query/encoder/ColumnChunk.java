@@ -20,19 +20,8 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 
-/**
- * The compressed pages of one column in one row group. See journal/parquet-encoder.md for the
- * constants.
- */
+/** The compressed pages of one column in one row group. */
 final class ColumnChunk {
-  private static final int PAGES_PER_SAMPLE = 16;
-  private static final int MINIMUM_SAMPLE_BYTES = 1024;
-
-  /** The share of a page's size that each kind of work must save. */
-  private static final double MINIMUM_ENTROPY_SAVING = 0.06;
-
-  private static final double MINIMUM_MATCH_SAVING = 0.05;
-
   private final LeafColumn column;
   private final PageScratch scratch;
 
@@ -41,7 +30,6 @@ final class ColumnChunk {
   private final Map<Encoding, Integer> pageCounts = new EnumMap<>(Encoding.class);
   private long uncompressedSizeBytes;
   private long dictionarySizeBytes;
-  private PageScratch.Effort effort = PageScratch.Effort.MATCHES;
 
   ColumnChunk(LeafColumn column, PageScratch scratch) {
     this.column = column;
@@ -62,39 +50,18 @@ final class ColumnChunk {
   }
 
   /** Adds the scratch buffer's page. */
-  void addDataPage(int pageSizeBytes, int entryCount, Encoding encoding) {
-    // The first page of an encoding is no sample, so that a small file is compressed only once.
-    int pageNumber = pageCounts.merge(encoding, 1, Integer::sum);
+  void addDataPage(int entryCount, Encoding encoding) {
+    pageCounts.merge(encoding, 1, Integer::sum);
+    PageScratch.Compressors compressors = scratch.getCompressors(column);
     byte[] frame =
-        pageNumber % PAGES_PER_SAMPLE == 2
-            ? samplePage(pageSizeBytes)
-            : scratch.compressPage(pageNumber == 1 ? PageScratch.Effort.MATCHES : effort);
+        (encoding == Encoding.RLE_DICTIONARY ? compressors.ids() : compressors.values())
+            .compressPage();
     addPage(
         buffers.size(),
-        new PageHeader(PageType.DATA_PAGE, pageSizeBytes, frame.length)
+        new PageHeader(PageType.DATA_PAGE, scratch.getPageSizeBytes(), frame.length)
             .setData_page_header(
                 new DataPageHeader(entryCount, encoding, Encoding.RLE, Encoding.RLE)),
         frame);
-  }
-
-  /**
-   * Chooses the effort for the next pages by what it saves on this one, and returns this one's
-   * frame.
-   */
-  private byte[] samplePage(int pageSizeBytes) {
-    byte[] frame = scratch.compressPage(PageScratch.Effort.MATCHES);
-    if (pageSizeBytes < MINIMUM_SAMPLE_BYTES) {
-      effort = PageScratch.Effort.MATCHES;
-    } else if (pageSizeBytes - frame.length < MINIMUM_ENTROPY_SAVING * pageSizeBytes) {
-      effort = PageScratch.Effort.COPY;
-    } else {
-      int matchSaving = scratch.compressPage(PageScratch.Effort.ENTROPY).length - frame.length;
-      effort =
-          matchSaving < MINIMUM_MATCH_SAVING * pageSizeBytes
-              ? PageScratch.Effort.ENTROPY
-              : PageScratch.Effort.MATCHES;
-    }
-    return frame;
   }
 
   /** Adds the dictionary before the data pages, if one of them uses it. */
@@ -102,7 +69,7 @@ final class ColumnChunk {
     if (pageCounts.containsKey(Encoding.RLE_DICTIONARY)) {
       ByteSink page = scratch.startPage();
       Encodings.writePlain(values, column.getPhysicalType(), page);
-      byte[] frame = scratch.compressPage(PageScratch.Effort.MATCHES);
+      byte[] frame = scratch.getCompressors(column).dictionary().compressPage();
       dictionarySizeBytes =
           addPage(
               0,

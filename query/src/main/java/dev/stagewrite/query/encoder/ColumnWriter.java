@@ -9,13 +9,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers one page of a column, and chooses its encoding. A chunk uses a dictionary until a page
- * has too many new values.
+ * has too many new values. If that is the first page of an integer column, the pages are deferred
+ * and may get one large, sorted dictionary.
  */
 final class ColumnWriter {
 
   private static final int PAGE_SIZE_BYTES = 1 << 20;
   private static final int DICTIONARY_SIZE_BYTES = 2 << 20;
   private static final int INTEGER_DICTIONARY_COUNT = 4096;
+  private static final int PLAIN_SAMPLE_COUNT = 2048;
+
+  /** The number of values over which a dictionary's growth is projected: about one row group. */
+  private static final int PROJECTED_VALUE_COUNT = 1 << 20;
+
+  /** With fewer new values in a page, the growth rate is mostly noise. */
+  private static final int MINIMUM_PROJECTED_COUNT = 2048;
+
+  /** About the compressed size of an entry of a sorted dictionary. */
+  private static final int SORTED_ENTRY_BITS = 10;
+
+  /** The size of packed ids, relative to PLAIN pages, up to which their speed decides. */
+  private static final double MAXIMUM_SORTED_SIZE_FACTOR = 1.1;
+
   private static final int BUFFER_OVERHEAD_BYTES = 80;
 
   private final LeafColumn column;
@@ -38,6 +53,11 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
+  /** The share of the previous page's values that were new to the dictionary. */
+  private double previousGrowthRate;
+
+  private @Nullable DeferredPages deferredPages;
+
   ColumnWriter(
       LeafColumn column, PageScratch scratch, boolean hasDeltaEncodings, int pageEntryCount) {
     this.pageEntryCount = pageEntryCount;
@@ -53,12 +73,14 @@ final class ColumnWriter {
     chunk = new ColumnChunk(column, scratch);
     dictionary = new ValueDictionary(values.isBinary());
     isDictionaryOpen = column.type().typeId() != Type.TypeID.BOOLEAN;
+    previousGrowthRate = Double.POSITIVE_INFINITY;
   }
 
   /** Returns the size of the chunk so far, counting what is not yet encoded at its raw size. */
   long estimateSizeBytes() {
     return chunk.getStatistics().getSizeBytes()
         + values.getSizeBytes()
+        + (deferredPages == null ? 0 : deferredPages.estimateEncodedBytes())
         + dictionary.getValues().getSizeBytes();
   }
 
@@ -66,6 +88,7 @@ final class ColumnWriter {
     return chunk.getStatistics().getSizeBytes()
         + (long) BUFFER_OVERHEAD_BYTES * chunk.getBuffers().size()
         + values.getCapacityBytes()
+        + (deferredPages == null ? 0 : deferredPages.getRetainedBytes())
         + dictionary.getCapacityBytes()
         + repetitionLevels.getBytes().length
         + definitionLevels.getBytes().length;
@@ -121,11 +144,78 @@ final class ColumnWriter {
     writeLevels(repetitionLevels, column.maximumRepetitionLevel(), page);
     writeLevels(definitionLevels, column.maximumDefinitionLevel(), page);
     chunk.getStatistics().addCounts(entryCount, values);
-    Encoding encoding =
-        isDictionaryOpen && writeDictionaryIds(page) ? Encoding.RLE_DICTIONARY : writeValues(page);
-    chunk.addDataPage(page.getSize(), entryCount, encoding);
+    if (isDictionaryOpen && writeDictionaryIds(page)) {
+      chunk.addDataPage(entryCount, Encoding.RLE_DICTIONARY);
+    } else if (deferredPages == null || !deferPage(deferredPages, page)) {
+      chunk.addDataPage(entryCount, writeValues(values, page));
+    }
     values.clear();
     entryCount = 0;
+  }
+
+  /** Returns false if a value is out of range, after writing the earlier pages. */
+  private boolean deferPage(DeferredPages deferred, ByteSink page) {
+    byte[] levels = Arrays.copyOf(page.getBytes(), page.getSize());
+    if (deferred.addPage(entryCount, levels, values)) {
+      return true;
+    }
+    writePlainPages(deferred);
+    deferredPages = null;
+    startPage(levels);
+    return false;
+  }
+
+  private ByteSink startPage(byte[] levels) {
+    ByteSink page = scratch.startPage();
+    page.writeBytes(levels, 0, levels.length);
+    return page;
+  }
+
+  private void writePlainPages(DeferredPages deferred) {
+    ValueBuffer restored = new ValueBuffer(false);
+    for (DeferredPages.Page page : deferred.getPages()) {
+      deferred.restoreValues(page.positions(), restored);
+      chunk.addDataPage(page.entryCount(), writeValues(restored, startPage(page.levels())));
+    }
+  }
+
+  /** Writes all pages of the chunk, and returns their dictionary, which may be empty. */
+  private ValueBuffer writeDeferredPages(DeferredPages deferred) {
+    ValueBuffer distinctValues = new ValueBuffer(false);
+    RankedBitmap positions = deferred.collectPositions();
+    if (positions == null || !isSortedDictionaryBetter(deferred, positions.getCount())) {
+      writePlainPages(deferred);
+      return distinctValues;
+    }
+    for (DeferredPages.Page page : deferred.getPages()) {
+      int count = page.positions().length;
+      long[] ids = scratch.reserveNumbers(count);
+      positions.findRanks(page.positions(), ids);
+      Encodings.writeIds(ids, count, positions.getCount(), startPage(page.levels()));
+      chunk.addDataPage(page.entryCount(), Encoding.RLE_DICTIONARY);
+    }
+    deferred.restoreValues(positions.listMembers(), distinctValues);
+    return distinctValues;
+  }
+
+  /** zstd takes about as long for a dictionary's entry as for a PLAIN value. */
+  private boolean isSortedDictionaryBetter(DeferredPages deferred, int distinctCount) {
+    double distinctFraction = distinctCount / (double) deferred.getValueCount();
+    if (distinctFraction > 0.5) {
+      return false;
+    }
+    int[] positions = deferred.getPages().get(0).positions();
+    ValueBuffer sample = new ValueBuffer(false);
+    deferred.restoreValues(
+        Arrays.copyOf(positions, Math.min(positions.length, PLAIN_SAMPLE_COUNT)), sample);
+    ByteSink page = scratch.startPage();
+    Encodings.writePlain(sample, column.getPhysicalType(), page);
+    double plainBits =
+        8.0
+            * scratch.compressPrefix(PageScratch.Effort.ADJACENT_MATCHES, page.getSize())
+            / sample.getCount();
+    return Encodings.getBitWidth(distinctCount - 1L) + SORTED_ENTRY_BITS * distinctFraction
+        < MAXIMUM_SORTED_SIZE_FACTOR * plainBits;
   }
 
   private void writeLevels(ByteSink levels, int maximumLevel, ByteSink page) {
@@ -156,28 +246,52 @@ final class ColumnWriter {
     ValueBuffer distinctValues = dictionary.getValues();
     int previousCount = distinctValues.getCount();
     long seenCount = chunk.getStatistics().getEntryCount();
-    int maximumCount =
+    boolean isInteger =
         switch (column.type().typeId()) {
-          case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMP_NANO ->
-              (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4);
-          default -> (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
+          case INTEGER, LONG, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMP_NANO -> true;
+          default -> false;
         };
+    int maximumCount =
+        isInteger
+            ? (int) Math.min(INTEGER_DICTIONARY_COUNT, seenCount / 4)
+            : (int) Math.min(Integer.MAX_VALUE, previousCount + values.getCount() * 3L / 4);
     long[] ids = scratch.reserveNumbers(values.getCount());
     if (enumLabels != null) {
       dictionary.encodeIndexes(values, ids, enumLabels.getCount());
-    } else if (distinctValues.getSizeBytes() > DICTIONARY_SIZE_BYTES
-        || !dictionary.encodeValues(values, ids, maximumCount)) {
-      dictionary.freeze(previousCount);
-      isDictionaryOpen = false;
+    } else if (!dictionary.encodeValues(values, ids, maximumCount)) {
+      closeDictionary(previousCount);
+      if (isInteger && !values.isBinary() && !hasDeltaEncodings && chunk.getBuffers().isEmpty()) {
+        deferredPages = DeferredPages.createFor(values);
+      }
       return false;
+    } else if (!isInteger && projectDictionaryBytes(previousCount) > DICTIONARY_SIZE_BYTES) {
+      closeDictionary(distinctValues.getCount());
     }
-    int width = Encodings.getBitWidth(Math.max(1, distinctValues.getCount() - 1));
-    page.writeNumber(width, 1);
-    Encodings.writeHybrid(ids, values.getCount(), width, page);
+    Encodings.writeIds(ids, values.getCount(), distinctValues.getCount(), page);
     return true;
   }
 
-  private Encoding writeValues(ByteSink page) {
+  private void closeDictionary(int keptCount) {
+    dictionary.freeze(keptCount);
+    isDictionaryOpen = false;
+  }
+
+  /** Returns the dictionary's final size, if its growth decays as it did over the last page. */
+  private double projectDictionaryBytes(int previousCount) {
+    ValueBuffer distinctValues = dictionary.getValues();
+    double newCount = distinctValues.getCount() - previousCount;
+    double sizeBytes = (double) distinctValues.getSizeBytes();
+    if (newCount < MINIMUM_PROJECTED_COUNT) {
+      return sizeBytes;
+    }
+    double growthRate = newCount / values.getCount();
+    double decay = Math.min(1, growthRate / previousGrowthRate);
+    previousGrowthRate = growthRate;
+    double pageCount = Math.min(decay / (1 - decay), (double) PROJECTED_VALUE_COUNT / entryCount);
+    return sizeBytes * (1 + pageCount * newCount / distinctValues.getCount());
+  }
+
+  private Encoding writeValues(ValueBuffer values, ByteSink page) {
     chunk.addBounds(values);
     int count = values.getCount();
     org.apache.parquet.format.Type type = column.getPhysicalType();
@@ -206,10 +320,11 @@ final class ColumnWriter {
   ColumnChunk finishChunk() {
     flushPage();
     ColumnChunk finished = chunk;
+    ValueBuffer distinctValues =
+        deferredPages == null ? dictionary.getValues() : writeDeferredPages(deferredPages);
+    deferredPages = null;
     finished.addDictionaryPage(
-        enumLabels == null
-            ? dictionary.getValues()
-            : enumLabels.selectValues(dictionary.getValues()));
+        enumLabels == null ? distinctValues : enumLabels.selectValues(distinctValues));
     startChunk();
     return finished;
   }

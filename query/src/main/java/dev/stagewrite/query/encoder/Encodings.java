@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** Parquet's value encodings. */
 final class Encodings {
   private static final int RUN_LENGTH = 64;
+  private static final int RUN_PROBE_COUNT = 512;
   private static final int MINIBLOCK_LENGTH = 64;
   private static final int MINIBLOCK_COUNT = 4;
   private static final int BLOCK_LENGTH = MINIBLOCK_LENGTH * MINIBLOCK_COUNT;
@@ -82,16 +83,46 @@ final class Encodings {
     ByteSink.setLong(target, offset + 8, high >>> (64 - shift));
   }
 
+  /** Writes the ids of a dictionary with {@code distinctCount} entries. */
+  static void writeIds(long[] ids, int count, int distinctCount, ByteSink sink) {
+    int width = getBitWidth(Math.max(1, distinctCount - 1));
+    sink.writeNumber(width, 1);
+    if (!hasFewRuns(ids, Math.min(count, RUN_PROBE_COUNT), width)
+        || !hasFewRuns(ids, count, width)) {
+      writeHybrid(ids, count, width, sink);
+      return;
+    }
+    for (int start = 0; start < count; ) {
+      int end = findRunEnd(ids, start, count);
+      writeRepeatedRun(ids[start], end - start, width, sink);
+      start = end;
+    }
+  }
+
+  /** Returns whether runs of any length are clearly smaller than packed values. */
+  private static boolean hasFewRuns(long[] values, int count, int width) {
+    long runCount = 1;
+    for (int index = 1; index < count; index++) {
+      runCount += -(values[index] ^ values[index - 1]) >>> 63;
+    }
+    return runCount * (1 + (width + 7) / 8) * 8 < 0.75 * count * width;
+  }
+
+  private static int findRunEnd(long[] values, int start, int count) {
+    int end = start + 1;
+    while (end < count && values[end] == values[start]) {
+      end++;
+    }
+    return end;
+  }
+
   /**
    * Writes the hybrid of run-length encoding and bit packing. Runs start at multiples of 64 values.
    */
   static void writeHybrid(long[] values, int count, int width, ByteSink sink) {
     int packedStart = 0;
     for (int start = 0; start < count; ) {
-      int end = start + 1;
-      while (end < count && values[end] == values[start]) {
-        end++;
-      }
+      int end = findRunEnd(values, start, count);
       end = end == count ? end : end - end % RUN_LENGTH;
       if (end == start) {
         start += RUN_LENGTH;
@@ -182,12 +213,12 @@ final class Encodings {
   static void writeStrings(ValueBuffer values, boolean hasLengths, ByteSink sink) {
     byte[] target = sink.reserveBytes(Math.toIntExact(values.getSizeBytes()));
     int offset = sink.getSize();
-    for (int index = 0; index < values.getCount(); index++) {
-      if (hasLengths) {
-        ByteSink.setLong(target, offset, values.getLength(index));
-        offset += 4;
+    if (hasLengths) {
+      offset = values.copyWithLengths(target, offset);
+    } else {
+      for (int index = 0; index < values.getCount(); index++) {
+        offset = values.copyString(index, target, offset);
       }
-      offset = values.copyString(index, target, offset);
     }
     sink.setSize(offset);
   }

@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -17,19 +19,22 @@ final class PageScratch implements AutoCloseable {
 
   private final ZstdCompressCtx context = new ZstdCompressCtx();
   private final ByteSink page = new ByteSink();
+  private final Map<Integer, Compressors> compressorsByColumn = new HashMap<>();
   private long[] numbers = new long[0];
   // zstd-jni pins heap arrays, which blocks garbage collection in every thread; copying is cheaper.
   private ByteBuffer input = ByteBuffer.allocateDirect(0);
   private ByteBuffer output = ByteBuffer.allocateDirect(0);
 
-  /** The zstd parameters of a page; 0 is the level's default. */
+  /** The zstd parameters of a page, cheapest first; 0 is the level's default. */
   enum Effort {
     /** Almost no search for matches, and no entropy coding. */
     COPY(-10_000, 7, 6),
-    /** Entropy coding, and only the long matches that a table of 64 entries finds. */
-    ENTROPY(1, 7, 6),
+    /** Entropy coding, and the matches that a table of 64 entries finds; best for most numbers. */
+    ADJACENT_MATCHES(1, 7, 6),
+    /** A table that fits the L1 cache; best for codes and text with a fixed structure. */
+    NEAR_MATCHES(1, 7, 10),
     /** Level 1. */
-    MATCHES(1, 0, 0);
+    FAR_MATCHES(1, 0, 0);
 
     private final int level;
     private final int minimumMatchBytes;
@@ -41,6 +46,9 @@ final class PageScratch implements AutoCloseable {
       this.hashLog = hashLog;
     }
   }
+
+  /** The compressors of one column, which all partitions and row groups share. */
+  record Compressors(PageCompressor values, PageCompressor ids, PageCompressor dictionary) {}
 
   private PageScratch() {}
 
@@ -62,23 +70,39 @@ final class PageScratch implements AutoCloseable {
     return numbers;
   }
 
+  int getPageSizeBytes() {
+    return page.getSize();
+  }
+
+  Compressors getCompressors(LeafColumn column) {
+    return compressorsByColumn.computeIfAbsent(
+        column.index(),
+        unused ->
+            new Compressors(
+                new PageCompressor(this), new PageCompressor(this), new PageCompressor(this)));
+  }
+
   /** Returns the page as a zstd frame. */
   byte[] compressPage(Effort effort) {
-    int size = page.getSize();
+    byte[] frame = new byte[compressPrefix(effort, page.getSize())];
+    output.get(0, frame);
+    return frame;
+  }
+
+  /** Compresses the first {@code size} bytes of the page, and returns the size of the frame. */
+  int compressPrefix(Effort effort, int size) {
     if (input.capacity() < size || output.capacity() == 0) {
       input = ByteBuffer.allocateDirect(Math.max(size + size / 2, 1 << 18));
       output = ByteBuffer.allocateDirect(Math.toIntExact(Zstd.compressBound(input.capacity())));
     }
     input.put(0, page.getBytes(), 0, size);
     context.setLevel(effort.level).setMinMatch(effort.minimumMatchBytes).setHashLog(effort.hashLog);
-    byte[] frame =
-        new byte[context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size)];
-    output.get(0, frame);
-    return frame;
+    return context.compressDirectByteBuffer(output, 0, output.capacity(), input, 0, size);
   }
 
   @Override
   public void close() {
+    compressorsByColumn.clear();
     if (input.capacity() + 8L * numbers.length <= MAXIMUM_POOLED_BYTES) {
       POOL.addFirst(this);
     } else {

@@ -8,13 +8,17 @@ import java.util.Arrays;
 /**
  * The non-null values of a column. A number takes one word. A byte string takes two, in DuckDB's
  * layout, so that a vector is copied in bulk: a 4-byte length, then up to 12 bytes padded with
- * zeros, or else a 4-byte prefix and the offset of the whole string in an external array.
+ * zeros, or else a 4-byte prefix and the offset of the whole string in an external array. That
+ * array is in the PLAIN encoding, so that consecutive strings reach a page in one copy.
  */
 final class ValueBuffer {
   private final int wordsPerValue;
   private final ByteSink external = new ByteSink();
   private long[] words = new long[0];
   private int count;
+
+  /** The size of the strings that refer to the external bytes of an earlier one. */
+  private long sharedBytes;
 
   ValueBuffer(boolean isBinary) {
     wordsPerValue = isBinary ? 2 : 1;
@@ -37,7 +41,7 @@ final class ValueBuffer {
   }
 
   long getSizeBytes() {
-    return 8L * wordsPerValue * count + external.getSize();
+    return 8L * wordsPerValue * count + external.getSize() + sharedBytes;
   }
 
   long getCapacityBytes() {
@@ -46,6 +50,7 @@ final class ValueBuffer {
 
   void clear() {
     count = 0;
+    sharedBytes = 0;
     external.setSize(0);
   }
 
@@ -62,31 +67,41 @@ final class ValueBuffer {
     return (int) words[2 * index];
   }
 
-  /** Replaces the native pointers of the strings from {@code start} by copies. */
-  void copyExternalStrings(int start) {
-    for (int first = start; first < count; first += Long.SIZE) {
-      for (long mask = findExternalStrings(first); mask != 0; mask &= mask - 1) {
-        int index = first + Long.numberOfTrailingZeros(mask);
-        int length = getLength(index);
-        int offset = external.getSize();
-        NativeMemory.copyToArray(
-            words[2 * index + 1], external.reserveBytes(length), offset, length);
-        external.setSize(offset + length);
-        words[2 * index + 1] = offset;
-      }
-    }
+  /** Returns whether most of the strings that are not inline share their bytes. */
+  boolean hasSharedStrings() {
+    return sharedBytes > external.getSize();
   }
 
-  /** Returns a mask of the 64 strings from {@code first}, in place of a branch for each. */
-  private long findExternalStrings(int first) {
-    long mask = 0;
-    for (int index = Math.min(count, first + Long.SIZE) - 1; index >= first; index--) {
-      mask = (mask << 1) | ((MAXIMUM_INLINE_BYTES - getLength(index)) >>> 31);
+  /** Replaces the native pointer of a string by a copy. */
+  void copyNativeString(int index) {
+    int length = getLength(index);
+    byte[] bytes = external.reserveBytes(Integer.BYTES + length);
+    int offset = external.getSize() + Integer.BYTES;
+    ByteSink.setLong(bytes, offset - Integer.BYTES, length);
+    long source = words[2 * index + 1];
+    if (length <= 48) {
+      // Overlapping words need no call, and no branch on the length.
+      int last = length - Long.BYTES;
+      for (int position = 0; position < 48; position += Long.BYTES) {
+        int excess = position - last;
+        int clamped = last + (excess & (excess >> 31));
+        ByteSink.setLong(bytes, offset + clamped, NativeMemory.readWord(source + clamped));
+      }
+    } else {
+      NativeMemory.copyToArray(source, bytes, offset, length);
     }
-    return mask;
+    external.setSize(offset + length);
+    words[2 * index + 1] = offset;
+  }
+
+  /** Replaces the native pointer of a string by the offset of an equal one. */
+  void shareString(int index, int equalIndex) {
+    words[2 * index + 1] = words[2 * equalIndex + 1];
+    sharedBytes += getLength(index);
   }
 
   void addBytes(byte[] source, int offset, int length) {
+    external.writeNumber(length, Integer.BYTES);
     int start = external.getSize();
     external.writeBytes(source, offset, length);
     byte[] bytes = external.getBytes();
@@ -96,7 +111,7 @@ final class ValueBuffer {
     reserveWords(1)[2 * count] = length | ByteSink.getLong(bytes, start) << 32;
     words[2 * count++ + 1] = isInline ? ByteSink.getLong(bytes, start + 4) : start;
     if (isInline) {
-      external.setSize(start);
+      external.setSize(start - Integer.BYTES);
     }
   }
 
@@ -109,6 +124,7 @@ final class ValueBuffer {
     if (length <= MAXIMUM_INLINE_BYTES) {
       words[2 * count++ + 1] = (head >>> 32) | (tail << 32);
     } else {
+      external.writeNumber(length, Integer.BYTES);
       words[2 * count++ + 1] = external.getSize();
       external.writeNumber(head, 8);
       external.writeNumber(tail, length - 8);
@@ -158,6 +174,34 @@ final class ValueBuffer {
     return offset + length;
   }
 
+  /**
+   * Writes each string after its 4-byte length, and up to 12 bytes of padding. Returns the offset
+   * of the end.
+   */
+  int copyWithLengths(byte[] target, int start) {
+    int offset = start;
+    for (int index = 0; index < count; ) {
+      long first = words[2 * index];
+      long second = words[2 * index++ + 1];
+      if ((int) first <= MAXIMUM_INLINE_BYTES) {
+        ByteSink.setLong(target, offset, first);
+        ByteSink.setLong(target, offset + Long.BYTES, second);
+        offset += Integer.BYTES + (int) first;
+        continue;
+      }
+      int runStart = (int) second - Integer.BYTES;
+      int runEnd = (int) second + (int) first;
+      while (index < count
+          && getLength(index) > MAXIMUM_INLINE_BYTES
+          && (int) words[2 * index + 1] == runEnd + Integer.BYTES) {
+        runEnd += Integer.BYTES + getLength(index++);
+      }
+      System.arraycopy(external.getBytes(), runStart, target, offset, runEnd - runStart);
+      offset += runEnd - runStart;
+    }
+    return offset;
+  }
+
   byte[] getString(int index) {
     byte[] padded = new byte[getLength(index) + MAXIMUM_INLINE_BYTES];
     return Arrays.copyOf(padded, copyString(index, padded, 0));
@@ -176,18 +220,10 @@ final class ValueBuffer {
   /** Compares two strings whose first 8 bytes are equal. */
   int compareSuffixes(int left, int right) {
     if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) {
-      // Wide decimals mostly differ in their last 8 bytes only.
-      return getLength(left) == getLength(right) && getLength(left) <= 16
-          ? Long.compareUnsigned(getLast8Bytes(left), getLast8Bytes(right))
-          : compareExternal(left, this, right);
+      return compareExternal(left, this, right);
     }
     int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
     return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
-  }
-
-  private long getLast8Bytes(int index) {
-    return Long.reverseBytes(
-        ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1] + getLength(index) - 8));
   }
 
   private int getBytes8To11(int index) {
@@ -199,27 +235,23 @@ final class ValueBuffer {
                 : ByteSink.getLong(external.getBytes(), (int) second + 4));
   }
 
-  /** Compares two strings of one length that are not inline. */
-  boolean isExternalEqual(int index, ValueBuffer other, int otherIndex) {
-    return getLength(index) <= 16
-        ? ByteSink.getLong(external.getBytes(), (int) words[2 * index + 1])
-                == ByteSink.getLong(
-                    other.external.getBytes(), (int) other.words[2 * otherIndex + 1])
-            && getLast8Bytes(index) == other.getLast8Bytes(otherIndex)
-        : compareExternal(index, other, otherIndex) == 0;
-  }
-
   /** Compares two strings that are not inline. */
-  private int compareExternal(int index, ValueBuffer other, int otherIndex) {
+  int compareExternal(int index, ValueBuffer other, int otherIndex) {
+    byte[] bytes = external.getBytes();
+    byte[] otherBytes = other.external.getBytes();
     int start = (int) words[2 * index + 1];
     int otherStart = (int) other.words[2 * otherIndex + 1];
-    return Arrays.compareUnsigned(
-        external.getBytes(),
-        start,
-        start + getLength(index),
-        other.external.getBytes(),
-        otherStart,
-        otherStart + other.getLength(otherIndex));
+    int last = Math.min(getLength(index), other.getLength(otherIndex)) - Long.BYTES;
+    for (int offset = 0; ; offset = Math.min(offset + Long.BYTES, last)) {
+      long word = ByteSink.getLong(bytes, start + offset);
+      long otherWord = ByteSink.getLong(otherBytes, otherStart + offset);
+      if (word != otherWord) {
+        return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
+      }
+      if (offset == last) {
+        return Integer.compare(getLength(index), other.getLength(otherIndex));
+      }
+    }
   }
 
   /** Returns a 64-bit digest of a string that is not inline. */

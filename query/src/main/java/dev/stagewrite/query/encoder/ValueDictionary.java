@@ -9,6 +9,7 @@ final class ValueDictionary {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int INITIAL_SLOT_COUNT = 16;
   private static final int PROBE_COUNT = 8192;
+  private static final int RECENT_SLOT_COUNT = 1024;
 
   private ValueBuffer values;
 
@@ -30,11 +31,13 @@ final class ValueDictionary {
 
   /** Removes the values whose id is at least {@code count}. No value can be encoded afterwards. */
   void freeze(int count) {
-    ValueBuffer kept = new ValueBuffer(values.isBinary());
-    for (int id = 0; id < count; id++) {
-      kept.addValue(values, id);
+    if (count < values.getCount()) {
+      ValueBuffer kept = new ValueBuffer(values.isBinary());
+      for (int id = 0; id < count; id++) {
+        kept.addValue(values, id);
+      }
+      values = kept;
     }
-    values = kept;
     slots = new int[0];
   }
 
@@ -45,8 +48,14 @@ final class ValueDictionary {
    */
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
     boolean wasEmpty = values.getCount() == 0;
+    int[] recentIndexes = source.hasSharedStrings() ? new int[RECENT_SLOT_COUNT] : null;
     for (int index = 0; index < source.getCount(); index++) {
-      index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
+      if (recentIndexes != null && index > 0) {
+        index = findRepeatedStrings(source, index, ids, recentIndexes);
+      } else {
+        index =
+            source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
+      }
       if (index == source.getCount()) {
         break;
       }
@@ -126,6 +135,29 @@ final class ValueDictionary {
     return count;
   }
 
+  /**
+   * As {@link #findStrings}, but takes ids from earlier strings of {@code source} with the same two
+   * words, which also identify a shared string. The returned index is added to {@code
+   * recentIndexes}.
+   */
+  private static int findRepeatedStrings(
+      ValueBuffer source, int start, long[] ids, int[] recentIndexes) {
+    long[] words = source.getWords();
+    int count = source.getCount();
+    for (int index = start; index < count; index++) {
+      long first = words[2 * index];
+      long second = words[2 * index + 1];
+      int slot = hashString(first, second) & (RECENT_SLOT_COUNT - 1);
+      int recent = recentIndexes[slot];
+      if (((words[2 * recent] ^ first) | (words[2 * recent + 1] ^ second)) != 0) {
+        recentIndexes[slot] = index;
+        return index;
+      }
+      ids[index] = ids[recent];
+    }
+    return count;
+  }
+
   /** Returns the id of a value, or -1. */
   private int findId(ValueBuffer source, int index) {
     int mask = slots.length - 1;
@@ -145,7 +177,7 @@ final class ValueDictionary {
     return words[2 * index] == known[2 * id]
         && (source.getLength(index) <= MAXIMUM_INLINE_BYTES
             ? words[2 * index + 1] == known[2 * id + 1]
-            : source.isExternalEqual(index, values, id));
+            : source.compareExternal(index, values, id) == 0);
   }
 
   private void addValue(ValueBuffer source, int index) {
