@@ -26,3 +26,11 @@ Three alternating runs on 8 cores, over 2.1 GB, with only this change:
 |---|---|---|
 | `rolling_revenue` | 2.97, 2.39, 2.85 s | 1.27, 1.42, 1.53 s |
 | `quality_summary` | 4.15, 3.59, 4.33 s | 1.91, 1.96, 2.13 s |
+
+## Later findings
+
+- The types also disagree on an interval that has months and another part. ICU applies the parts of a negative interval from the smallest to the
+  largest, so `a + INTERVAL '1 month -3 days'` was a day off near a month's end. The differential test had only intervals of one unit. Such intervals, and those
+  whose parts the planner cannot know, now stay with ICU.
+- A result column with the name of its source column made the analysis circular, and the whole stage kept ICU, as in `priced_deliveries`.
+- A constant interval without months is added as an integer. `quality_summary` over 10.9 million rows took 0.68 CPU s in place of 0.96.

@@ -7,14 +7,17 @@ import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.analysis.FunctionRules;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,10 +46,23 @@ public final class UtcRewriter {
   /** The integer form of an infinite value is NULL. */
   private static final String TO_LOCAL = "coalesce(make_timestamp(epoch_us($1)), $1::TIMESTAMP)";
 
+  /** The components of {@link IntervalParts}. */
+  private static final String INTERVAL_PARTS_SQL =
+      """
+      SELECT months, day(i), TRY(epoch_us(i - to_months(months::INTEGER))) AS micros
+      FROM (SELECT TRY($1) AS i, 12 * year(i) + month(i) AS months) WHERE micros IS NOT NULL""";
+
+  private static final String INTERVAL_FUNCTIONS = "to_(second|minute|hour|day|week|month|year)s";
+
+  private final Engine engine;
   private final TreeEditor trees;
+  private final Map<JsonNode, Optional<IntervalParts>> constantIntervals = new HashMap<>();
   private final Map<String, List<JsonNode>> definitions = new HashMap<>();
   private final Map<String, Kind> kindsByColumn = new HashMap<>();
   private final List<Column> sourceColumns;
+
+  /** {@code fixedMicros} is the length of the days and the time together. */
+  private record IntervalParts(long months, long days, long fixedMicros) {}
 
   private enum Kind {
     INSTANT,
@@ -61,6 +77,7 @@ public final class UtcRewriter {
   }
 
   private UtcRewriter(Engine engine, List<Column> sourceColumns) {
+    this.engine = engine;
     this.trees = new TreeEditor(engine);
     this.sourceColumns = sourceColumns;
   }
@@ -74,7 +91,10 @@ public final class UtcRewriter {
     }
     UtcRewriter rewriter = new UtcRewriter(engine, sourceColumns);
     ObjectNode query = rewriter.trees.parseQuery(sql);
-    TreeEditor.listNodes(query).forEach(rewriter::addDefinitions);
+    // No expression reads the names of the result, which may equal those of the source columns.
+    TreeEditor.listNodes(query).stream()
+        .filter(node -> !node.equals(query))
+        .forEach(rewriter::addDefinitions);
     // A rewritten definition would no longer show its kind.
     rewriter.definitions.keySet().forEach(rewriter::findColumnKind);
     return rewriter.rewriteTree(query) ? rewriter.trees.formatQuery(query) : sql;
@@ -113,7 +133,7 @@ public final class UtcRewriter {
           function.matches(".*(min|max)")
               && arguments.size() > (function.startsWith("arg_") ? 2 : 1);
       return returnsList || arguments.isEmpty() ? Kind.UNKNOWN : findKind(arguments.get(0));
-    } else if (function.matches("to_(second|minute|hour|day|week|month|year)s")) {
+    } else if (function.matches(INTERVAL_FUNCTIONS)) {
       return Kind.INTERVAL;
     }
     return arguments.size() == 2 && computesInstant(node, arguments.get(0), arguments.get(1))
@@ -151,6 +171,7 @@ public final class UtcRewriter {
     List<JsonNode> arguments = listArguments(node);
     return arguments.size() == 2
         && computesInstant(node, arguments.get(0), arguments.get(1))
+        && !(isCall(node, "+", "-") && mayMixMonths(arguments.get(1)))
         && (!isCall(node, "date_trunc", "datetrunc")
             || getText(arguments.get(0)).matches(UNITS + "|(week|quarter)s?"));
   }
@@ -197,12 +218,7 @@ public final class UtcRewriter {
       return true;
     }
     if (node instanceof ObjectNode call && isConvertibleInstant(call)) {
-      TreeEditor.replaceNode(
-          call,
-          trees.createExpression(
-              "coalesce(make_timestamptz(epoch_us($1)), $2)",
-              convertArguments(call.deepCopy()),
-              call));
+      TreeEditor.replaceNode(call, convertInstant(call));
       return true;
     }
     boolean isChanged = false;
@@ -210,6 +226,56 @@ public final class UtcRewriter {
       isChanged |= rewriteTree(child);
     }
     return isChanged;
+  }
+
+  private ObjectNode convertInstant(ObjectNode call) {
+    List<JsonNode> arguments = listArguments(call);
+    Optional<IntervalParts> shift =
+        isCall(call, "+", "-") && hasType(arguments.get(0), "COLUMN_REF")
+            ? evaluateInterval(arguments.get(1)).filter(parts -> parts.months() == 0)
+            : Optional.empty();
+    return shift.isPresent()
+        ? trees.createExpression(
+            "coalesce(make_timestamptz(epoch_us($1) %s (%s)::BIGINT), $2)"
+                .formatted(call.path("function_name").asText(), shift.get().fixedMicros()),
+            arguments.get(0),
+            call)
+        : trees.createExpression(
+            "coalesce(make_timestamptz(epoch_us($1)), $2)",
+            convertArguments(call.deepCopy()),
+            call);
+  }
+
+  /** The two types add an interval's months and its other parts in different orders. */
+  private boolean mayMixMonths(JsonNode interval) {
+    if (interval.path("function_name").asText().matches(INTERVAL_FUNCTIONS)) {
+      return false;
+    }
+    if (hasType(interval, "OPERATOR_CAST") && findKind(interval.path("child")) == Kind.INTERVAL) {
+      return mayMixMonths(interval.path("child"));
+    }
+    return evaluateInterval(interval)
+        .filter(parts -> parts.months() == 0 || (parts.days() == 0 && parts.fixedMicros() == 0))
+        .isEmpty();
+  }
+
+  /** Returns empty unless {@code interval} is a valid constant other than NULL. */
+  private Optional<IntervalParts> evaluateInterval(JsonNode interval) {
+    if (TreeEditor.countColumns(interval) > 0
+        || interval.findValue("subquery") != null
+        || !Collections.disjoint(
+            interval.findValuesAsText("function_name"), FunctionRules.VOLATILE_FUNCTIONS)) {
+      return Optional.empty();
+    }
+    return constantIntervals.computeIfAbsent(
+        interval.deepCopy(),
+        unused ->
+            engine
+                .query(
+                    trees.formatQuery(trees.createQuery(INTERVAL_PARTS_SQL, interval)),
+                    row -> new IntervalParts(row.getLong(1), row.getLong(2), row.getLong(3)))
+                .stream()
+                .findFirst());
   }
 
   /** Gives each TIMESTAMPTZ argument of a call or a cast the type TIMESTAMP. */

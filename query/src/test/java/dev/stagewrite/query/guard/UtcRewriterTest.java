@@ -43,6 +43,13 @@ class UtcRewriterTest {
                 "CAST(\"+\"(date_trunc('month', a), to_days(3)) AS DATE)",
                 "CAST(date_trunc('week', a) AS VARCHAR)",
                 "date_trunc('quarter', a)",
+                "CAST(\"+\"(a, INTERVAL '1 month -3 days 5 hours') AS DATE)",
+                "CAST(\"-\"(a, INTERVAL '1 month 3 days') AS DATE)",
+                "CAST(\"+\"(a, INTERVAL '1 month -1 day 24 hours') AS DATE)",
+                "CAST(\"+\"(a, CAST(to_months(1) - to_days(day(local)::INTEGER) AS INTERVAL)) AS DATE)",
+                "\"+\"(a, CAST(to_days(day(local)::INTEGER) AS INTERVAL))",
+                "\"-\"(a, INTERVAL '-400 days 1 microsecond')",
+                "day(\"+\"(a, CAST(NULL AS INTERVAL)))",
                 "year(max(a) OVER ())"));
     for (String name :
         "year quarter month day dayofmonth dayofweek isodow dayofyear week weekofyear isoyear hour minute second dayname monthname last_day"
@@ -78,6 +85,18 @@ class UtcRewriterTest {
       }
     }
     softly.assertAll();
+  }
+
+  @Test
+  void rewritesAColumnThatTheResultReturnsUnderItsSourceName() {
+    try (Engine engine = new Engine(directory, 1)) {
+      assertThat(
+              UtcRewriter.rewriteSql(
+                  engine,
+                  "SELECT c AS a, CAST(c AS DATE) AS day FROM (SELECT a AS c FROM t)",
+                  COLUMNS))
+          .contains("epoch_us");
+    }
   }
 
   @Test
