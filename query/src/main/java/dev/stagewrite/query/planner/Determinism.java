@@ -11,6 +11,7 @@ import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.Set;
 
@@ -64,6 +65,7 @@ final class Determinism {
 
   private static boolean makesNoChoice(Operator operator) {
     return isRowLocal(operator)
+        || (operator instanceof Sort sort && sort.limit() == null && sort.offset() == 0)
         || (!operator.isVolatile()
             && (operator instanceof Lateral || (operator instanceof Join join && !join.isAsOf())));
   }

@@ -61,7 +61,7 @@ final class GraphPlanner {
               ? Optional.of(preferred)
               : findOneBarrierPlan(relation);
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
-        Subplan chosen = subplan.orElse(preferred);
+        Subplan chosen = JoinClusterer.clusterJoins(subplan.orElse(preferred), relation, layout);
         PlannedGraph graph =
             convertFailure(
                 () ->
