@@ -204,9 +204,7 @@ final class StageTracker implements JobListener {
   void releaseExchangeData() {
     for (int stageIndex : releaser.releaseStages(committer::isStageComplete)) {
       // Once all stages are complete, workers wait for the end of the job instead.
-      if (!graph.isReplicated(stageIndex)
-          && !IntStream.range(0, job.getPlan().stages().size())
-              .allMatch(committer::isStageComplete)) {
+      if (!IntStream.range(0, job.getPlan().stages().size()).allMatch(committer::isStageComplete)) {
         ExchangeCleaner.markReleased(job, stageIndex);
       }
     }

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.exchange.CachedCopy;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.storage.Location;
@@ -40,6 +41,10 @@ final class CopyDirectory {
 
   private void setLocation(int batchIndex, Location location) {
     removeCopy(batchIndex);
+    // The loss of a cached copy is announced, but needs no recomputation.
+    CachedCopy.findLocation(location)
+        .flatMap(WorkerAddress::findHolder)
+        .ifPresent(holder -> batchesByHolder.putIfAbsent(holder.instanceId(), new HashSet<>()));
     WorkerAddress.findHolder(location)
         .ifPresent(
             holder -> {

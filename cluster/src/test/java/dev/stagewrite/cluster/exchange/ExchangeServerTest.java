@@ -96,7 +96,9 @@ class ExchangeServerTest {
               store,
               new ExchangeDirectory.Owner(TABLE, "job", 0, 1),
               suffix -> TABLE.resolve(name + suffix),
-              Payload.of(Arrays.copyOf(content, Math.max(270_000, index + length))));
+              Payload.of(Arrays.copyOf(content, Math.max(270_000, index + length))),
+              true,
+              1);
       if (index % 50 == 0) {
         location = new Location(location.uri().replace("/00/", "/01/"));
         missing.add(location);

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose exchange data is on the disks of two workers. */
 class WorkerExchangeTest {
@@ -52,6 +54,8 @@ class WorkerExchangeTest {
   private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
   private final Set<InterceptingObjectStore.Operation> hintOperations =
       ConcurrentHashMap.newKeySet();
+  private volatile boolean hasReadFromStore;
+  private String amountSql = "amount";
   private volatile Runnable beforeSecondStage = () -> {};
   @TempDir private Path directory;
   private ClusterFixture cluster;
@@ -121,6 +125,24 @@ class WorkerExchangeTest {
     assertThat(storedExchangeObjects).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void irreproducibleDataIsReadFromTheStoreOnlyIfItsCachedCopyIsLost(boolean isDiskLost)
+      throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    amountSql = "amount + (random() * 9)::INT";
+    if (isDiskLost) {
+      beforeSecondStage = servers.get(0)::close;
+    }
+
+    runJob();
+
+    assertThat(storedExchangeObjects).isNotEmpty().noneMatch(ExchangeStorage::hasSingleCopy);
+    assertThat(hintOperations).isEmpty();
+    assertThat(hasReadFromStore).isEqualTo(isDiskLost);
+  }
+
   @Test
   void workerThatOthersCannotReadTurnsToTheStore() throws Exception {
     startWorker("another-token");
@@ -154,6 +176,9 @@ class WorkerExchangeTest {
                 }
                 if (location.getName().startsWith("hint-")) {
                   hintOperations.add(operation);
+                }
+                if (operation != Operation.PUT && storedExchangeObjects.contains(location)) {
+                  hasReadFromStore = true;
                 }
                 return request.apply(cluster.getEnvironment().store());
               }
@@ -207,7 +232,9 @@ class WorkerExchangeTest {
     return QueryRequest.of(
             jobId,
             cluster.getWarehouse().resolve("result"),
-            "SELECT id FROM events GROUP BY id HAVING median(amount) > 0 AND count(*) = "
+            "SELECT id FROM (SELECT id, "
+                + amountSql
+                + " AS amount FROM events) GROUP BY id HAVING median(amount) > 0 AND count(*) = "
                 + FILE_COUNT,
             Map.of("events", List.of(Location.of(input))))
         .withBatchSizeBytes(300_000L);

@@ -46,6 +46,12 @@ public final class ExchangeStorage {
   /** Bounds what a retry repeats, and lets a few workers be read over several connections. */
   private static final long REQUEST_LIMIT_BYTES = 4 << 20;
 
+  /**
+   * With fewer producers, the requests for small objects cost less than waiting for a paused
+   * worker.
+   */
+  private static final int CACHED_PRODUCER_COUNT = 256;
+
   private static final int REPLACEMENT_LIMIT = 100_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeStorage.class);
@@ -92,24 +98,37 @@ public final class ExchangeStorage {
   }
 
   /**
-   * Writes an object that its producer can reproduce, and returns its location.
+   * Writes an object, and returns its location. A replicated one may also get a cached copy on this
+   * worker's disk, from which consumers read many objects with one request.
    *
    * @param createKey returns an unused key of the attempt that ends with the given suffix
+   * @param isReproducible whether the object may have a single copy
+   * @param producerCount the number of batches of its stage
    */
   public Location writeObject(
       ObjectStore store,
       ExchangeDirectory.Owner owner,
       Function<String, Location> createKey,
-      Payload payload) {
-    ExchangeMode mode =
-        worker == null || payload.getSizeBytes() <= REPLICATED_LIMIT_BYTES
-            ? ExchangeMode.REPLICATED
-            : worker.settings().mode();
-    if (worker != null && mode == ExchangeMode.WORKERS) {
-      Location location = worker.settings().address().appendTo(createKey.apply(""));
+      Payload payload,
+      boolean isReproducible,
+      int producerCount) {
+    ExchangeMode mode = worker == null ? ExchangeMode.REPLICATED : worker.settings().mode();
+    boolean isSmall = payload.getSizeBytes() <= REPLICATED_LIMIT_BYTES;
+    boolean isReplicated = mode == ExchangeMode.REPLICATED || isSmall || !isReproducible;
+    if (worker != null
+        && mode == ExchangeMode.WORKERS
+        && (!isSmall || producerCount >= CACHED_PRODUCER_COUNT)) {
+      Location location =
+          createKey.apply(
+              worker.settings().address().toSuffix() + (isReplicated ? CachedCopy.SUFFIX : ""));
       try {
-        worker.directory().writeFile(owner, location, payload);
+        worker
+            .directory()
+            .writeFile(owner, CachedCopy.findLocation(location).orElse(location), payload);
         isFallingBack.set(false);
+        if (isReplicated) {
+          store.putObject(location, payload, WriteCondition.NONE);
+        }
         return location;
       } catch (IOException e) {
         if (!isFallingBack.getAndSet(true)) {
@@ -118,10 +137,18 @@ public final class ExchangeStorage {
         }
       }
     }
-    Location location =
-        createKey.apply(mode == ExchangeMode.REPLICATED ? "" : ObjectStore.SINGLE_COPY_SUFFIX);
+    Location location = createKey.apply(isReplicated ? "" : ObjectStore.SINGLE_COPY_SUFFIX);
     store.putObject(location, payload, WriteCondition.NONE);
     return location;
+  }
+
+  /**
+   * Returns the cached copy of a replicated object, unless this process is known to be unable to
+   * read it.
+   */
+  public Optional<Location> findCachedCopy(Location location) {
+    return CachedCopy.findLocation(location)
+        .filter(copy -> worker != null && !isDeclaredLost(copy));
   }
 
   /** Takes what the coordinator has announced. */

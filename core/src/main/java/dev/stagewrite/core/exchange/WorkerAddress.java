@@ -39,9 +39,9 @@ public record WorkerAddress(boolean usesTls, String host, int port, String insta
         : Optional.empty();
   }
 
-  /** Returns the name of the object {@code key} on this worker's disk. */
-  Location appendTo(Location key) {
-    return new Location(key + formatSuffix(usesTls, host, port, instanceId));
+  /** Returns the end of the name of an object on this worker's disk. */
+  String toSuffix() {
+    return formatSuffix(usesTls, host, port, instanceId);
   }
 
   private static String formatSuffix(boolean usesTls, String host, int port, String instanceId) {

@@ -125,11 +125,15 @@ final class WorkerClient {
     connections.setDefaultSocketConfig(
         SocketConfig.custom().setSoTimeout(Timeout.of(LOSS_TIMEOUT)).build());
     connections.setDefaultConnectionConfig(
-        ConnectionConfig.custom().setConnectTimeout(Timeout.of(LOSS_TIMEOUT)).build());
+        ConnectionConfig.custom()
+            .setConnectTimeout(Timeout.of(LOSS_TIMEOUT))
+            // The check blocks for 1 ms, and a request on a stale connection is repeated anyway.
+            .setValidateAfterInactivity(TimeValue.NEG_ONE_MILLISECOND)
+            .build());
 
     client = HttpClients.createMinimal(connections);
     // Connections to workers that have gone would otherwise stay open.
-    new IdleConnectionEvictor(connections, TimeValue.ofSeconds(30)).start();
+    new IdleConnectionEvictor(connections, TimeValue.ofSeconds(55)).start();
   }
 
   /**

@@ -53,6 +53,9 @@ public final class Attempt {
 
   /** Uploads one Parquet file. After a failure the attempt can no longer be staged. */
   public StagedFile writeFile(Payload payload, FileMetrics metrics) {
+    if (writesExchangeData()) {
+      return writeExchangeFile(payload, metrics, false);
+    }
     Location location = createKey(startFile(), "");
     boolean isDataFile = layout.isPublished();
     if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
@@ -80,9 +83,17 @@ public final class Attempt {
    * its rows (rule 15).
    */
   public StagedFile writeReproducibleFile(Payload payload, FileMetrics metrics) {
-    if (layout.isPublished() || layout.generation() == 0) {
-      return writeFile(payload, metrics);
-    }
+    return writesExchangeData()
+        ? writeExchangeFile(payload, metrics, true)
+        : writeFile(payload, metrics);
+  }
+
+  private boolean writesExchangeData() {
+    return !layout.isPublished() && layout.generation() != 0;
+  }
+
+  private StagedFile writeExchangeFile(
+      Payload payload, FileMetrics metrics, boolean isReproducible) {
     int fileIndex = startFile();
     Table table = job.getTable();
     ExchangeDirectory.Owner owner =
@@ -92,7 +103,13 @@ public final class Attempt {
         table
             .getEnvironment()
             .exchange()
-            .writeObject(table.getStore(), owner, suffix -> createKey(fileIndex, suffix), payload);
+            .writeObject(
+                table.getStore(),
+                owner,
+                suffix -> createKey(fileIndex, suffix),
+                payload,
+                isReproducible,
+                job.getKnownBatchCount(layout.stageIndex()).orElse(0));
     StagedFile file =
         new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
     files.add(file);

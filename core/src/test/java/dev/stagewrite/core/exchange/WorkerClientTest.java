@@ -116,7 +116,10 @@ class WorkerClientTest {
                 holder,
                 List.of(
                     new RangeRead(
-                        holder.appendTo(OBJECT), 0, 1, (position, data) -> value.set(data.get()))),
+                        new Location(OBJECT + holder.toSuffix()),
+                        0,
+                        1,
+                        (position, data) -> value.set(data.get()))),
                 () -> {})
             .isEmpty()
         ? value.get()

@@ -72,6 +72,13 @@ final class CopyLocator {
               }
             });
     copies.values().removeIf(copy -> failedLocations.contains(copy.location()));
+    copies.replaceAll(
+        (index, copy) ->
+            storage
+                .findCachedCopy(copy.location())
+                .filter(cached -> !failedLocations.contains(cached))
+                .map(copy::withLocation)
+                .orElse(copy));
     return copies;
   }
 
