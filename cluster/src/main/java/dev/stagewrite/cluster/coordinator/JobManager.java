@@ -230,11 +230,20 @@ final class JobManager implements JobService {
                         + key.table()
                         + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
     Table table = Table.at(context.environment(), key.table());
-    return new JobStateMachine(table, key.jobId())
-        .findState()
-        .flatMap(existing -> new JobInspector(table).findOutcome(key.jobId()))
-        .map(progress::withOutcome)
-        .orElse(progress);
+    try {
+      return new JobStateMachine(table, key.jobId())
+          .findState()
+          .flatMap(existing -> new JobInspector(table).findOutcome(key.jobId()))
+          .map(progress::withOutcome)
+          .orElse(progress);
+    } catch (StagewriteException e) {
+      // Any other code would tell the client that nothing was published.
+      Failure failure = progress.failure();
+      if (failure != null && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        return progress;
+      }
+      throw e;
+    }
   }
 
   @Override

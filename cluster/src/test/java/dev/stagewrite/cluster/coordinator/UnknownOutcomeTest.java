@@ -1,0 +1,58 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.query.QueryRequest;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnknownOutcomeTest {
+  @Test
+  void reportsUnknownOutcomeIfCatalogTokenExpiresDuringCommit(@TempDir Path directory)
+      throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        TestCatalog catalog = new TestCatalog(cluster.getWarehouse())) {
+      cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
+      cluster.startCoordinator();
+      cluster.startWorker(1);
+      catalog.fault =
+          (request, handler) -> {
+            RESTResponse response = handler.get();
+            if (response instanceof LoadTableResponse table
+                && table.tableMetadata().currentSnapshot() != null) {
+              throw new NotAuthorizedException("The token has expired");
+            }
+            return response;
+          };
+      JobSubmission submission =
+          JobSubmission.of(
+              QueryRequest.of(
+                  "job",
+                  Location.parse("iceberg://lake/billing/invoices"),
+                  "SELECT 1 AS id",
+                  Map.of()));
+
+      assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
+          .hasMessageContaining("The token has expired")
+          .extracting(StagewriteException::getCodeOf)
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+      catalog.fault = TestCatalog.NO_FAULT;
+      assertThat(cluster.createClient().awaitProgress(submission.toKey()).result().version())
+          .isEqualTo(1);
+    }
+  }
+}
