@@ -12,13 +12,34 @@ final class OutputFileSizer {
   /** File sizes never leave a stage fewer batches for each slot than this. */
   private static final int MINIMUM_ROUND_COUNT = 2;
 
+  /**
+   * With this many batches for each slot, the first fetch, a replay and the last upload are short.
+   */
+  private static final int SHORT_ROUND_COUNT = 8;
+
+  /** Batches are shortened only while each reads this much from every producer. */
+  private static final long MINIMUM_READ_BYTES = 400_000;
+
   private OutputFileSizer() {}
 
-  /** Returns {@code batchCount}, or fewer if the stage's files would be too small or too many. */
+  /**
+   * Returns {@code batchCount}, or fewer if the stage's files would be too small or too many. A
+   * stage that writes whole table partitions may get more, which changes no file.
+   */
   static int limitBatchCount(
       SizingSettings settings, StagePlan stage, int batchCount, long sizeBytes, int producerCount) {
     if (!(stage.sink() instanceof TableSink sink) || sink.fileSizeBytes() == 0) {
       return batchCount;
+    }
+    if (sink.arrangement() == TableSink.Arrangement.TABLE_PARTITIONS) {
+      return settings.batchSizeBytes() != null
+          ? batchCount
+          : (int)
+              Math.max(
+                  batchCount,
+                  Math.min(
+                      (long) SHORT_ROUND_COUNT * settings.slotCount(),
+                      sizeBytes / Math.max(1, producerCount) / MINIMUM_READ_BYTES));
     }
     int parallelCount =
         settings.batchSizeBytes() == null ? MINIMUM_ROUND_COUNT * settings.slotCount() : batchCount;
