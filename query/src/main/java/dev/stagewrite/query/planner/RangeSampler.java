@@ -34,6 +34,12 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
   private static final int SAMPLED_KEYS_PER_QUANTILE = 16;
   private static final int MAXIMUM_QUANTILE_COUNT = 32_768;
 
+  /** The output of a batch among whose rows its keys are chosen. */
+  private static final long CANDIDATE_BYTES = 1_000_000;
+
+  /** Limits what an overestimated output does to the sample. */
+  private static final long MAXIMUM_ROW_STRIDE = 16;
+
   /** Returns evenly spaced batches. */
   List<BatchDescription> selectBatches() {
     int count = Math.min(MAXIMUM_BATCH_COUNT, batches.size());
@@ -45,8 +51,13 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
   /** Each batch returns random keys, each with the number of rows that it represents. */
   StagePlan createSampleStage(ResultRows keyRows, String keySql) {
     String sql =
-        "SELECT unnest(keys)[1:%s], row_count / len(keys) FROM (SELECT min_by(%s, random(), %s) AS keys, count(*) AS row_count FROM %s)"
-            .formatted(MAXIMUM_KEY_BYTES, keySql, KEYS_PER_BATCH, keyRows.formatTable());
+        "SELECT unnest(keys)[1:%s], row_count / len(keys) FROM (SELECT min_by(%s, random(), %s) AS keys, count(*) AS row_count FROM %s%s)"
+            .formatted(
+                MAXIMUM_KEY_BYTES,
+                keySql,
+                KEYS_PER_BATCH,
+                keyRows.formatTable(),
+                formatRowFilter());
     return new StagePlan(
         sql,
         "sample the sort keys",
@@ -58,6 +69,15 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
         Reproducibility.NONE,
         false,
         StageHints.of(stage.hints().disabledOptimizers(), stage.hints().joinOptions(), null));
+  }
+
+  /** Large batches compute the keys of only some rows. All weights shrink by the same factor. */
+  private String formatRowFilter() {
+    long stride =
+        Math.min(
+            MAXIMUM_ROW_STRIDE,
+            stage.estimatedOutputBytes() / Math.max(1, batches.size()) / CANDIDATE_BYTES);
+    return stride > 1 ? " WHERE random() < 1 / " + stride : "";
   }
 
   private long estimateSampleBytes() {
