@@ -50,6 +50,9 @@ public record ExchangeSizer(SizingSettings settings) {
    */
   private static final int MAXIMUM_PASS_PARTITION_COUNT = 128;
 
+  /** The size of a range that a consumer can sort on its heap. */
+  private static final long SORT_RANGE_BYTES = 2_500_000;
+
   /** The partition count above which further ones cost more in small blocks than they balance. */
   private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
 
@@ -134,11 +137,16 @@ public record ExchangeSizer(SizingSettings settings) {
    */
   StagePlan assignPartitionCount(
       StagePlan stage, long inputBytes, long outputBytes, int batchCount) {
-    return stage.sink() instanceof ExchangeSink sink && !sink.keyColumns().isEmpty()
-        ? stage.withSink(
-            sink.withPartitionCount(
-                choosePartitionCount(Math.max(inputBytes, outputBytes), outputBytes, batchCount)))
-        : stage;
+    if (!(stage.sink() instanceof ExchangeSink sink) || sink.keyColumns().isEmpty()) {
+      return stage;
+    }
+    int count = choosePartitionCount(Math.max(inputBytes, outputBytes), outputBytes, batchCount);
+    while (sink.ranges() != null
+        && count < MAXIMUM_SPARE_PARTITION_COUNT
+        && outputBytes / count > SORT_RANGE_BYTES) {
+      count *= 2;
+    }
+    return stage.withSink(sink.withPartitionCount(count));
   }
 
   static long divideUp(long dividend, long divisor) {

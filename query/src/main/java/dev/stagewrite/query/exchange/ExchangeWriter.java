@@ -2,7 +2,9 @@ package dev.stagewrite.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.MemoryBudget;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockWriter;
@@ -16,6 +18,7 @@ import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.sink.ResultStream;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,22 @@ public final class ExchangeWriter implements AutoCloseable {
    */
   private static final long MAXIMUM_BUFFER_BYTES = 128L << 20;
 
+  /** Strings that will cross a network or a disk are compressed if that saves 5%. */
+  private static final double MINIMUM_COMPRESSION_RATIO = 1.05;
+
+  /**
+   * zstd takes several times as long as all copies of a string within one machine's memory, so
+   * there it only limits the memory use (journal/exchange-format.md).
+   */
+  private static final double MINIMUM_IN_MEMORY_COMPRESSION_RATIO = 4;
+
+  /**
+   * The estimated size up to which an exchange stays in the page cache, even if it grows so much.
+   */
+  private static final long MAXIMUM_IN_MEMORY_BYTES = MemoryBudget.MACHINE_BYTES / 16;
+
   private final ExchangeSink sink;
+  private final double minimumCompressionRatio;
   private final boolean isOrdered;
   private final long bufferBytes;
   private final ExchangeSpool spool;
@@ -39,6 +57,21 @@ public final class ExchangeWriter implements AutoCloseable {
 
   /** Creates a writer that uses about {@code heapLimitBytes} of the heap, and files beyond that. */
   public ExchangeWriter(StagePlan stage, ScratchSpace scratchSpace, long heapLimitBytes) {
+    this(stage, scratchSpace, heapLimitBytes, /* isConfinedToMachine= */ false);
+  }
+
+  /** Creates a writer, which compresses less if no other machine will read its object. */
+  public ExchangeWriter(
+      StagePlan stage,
+      ScratchSpace scratchSpace,
+      long heapLimitBytes,
+      boolean isConfinedToMachine) {
+    minimumCompressionRatio =
+        isConfinedToMachine
+                && stage.reproducibility() != Reproducibility.NONE
+                && stage.estimatedOutputBytes() <= MAXIMUM_IN_MEMORY_BYTES
+            ? MINIMUM_IN_MEMORY_COMPRESSION_RATIO
+            : MINIMUM_COMPRESSION_RATIO;
     sink = (ExchangeSink) stage.sink();
     isOrdered = stage.reproducibility() != Reproducibility.SAME_ROWS;
     bufferBytes = Math.min(MAXIMUM_BUFFER_BYTES, heapLimitBytes / 3);
@@ -47,19 +80,38 @@ public final class ExchangeWriter implements AutoCloseable {
 
   /** Returns a query that gives the columns of {@code sql} the names and types of {@code sink}. */
   public static String formatConversion(ExchangeSink sink, String sql) {
+    return formatConversion(sink, sql, Set.of());
+  }
+
+  private static String formatConversion(ExchangeSink sink, String sql, Set<Integer> enumIndexes) {
     StringJoiner columns = new StringJoiner(", ");
-    int position = 1;
-    for (ExchangeColumn column : sink.columns()) {
+    for (int index = 0; index < sink.columns().size(); index++) {
+      ExchangeColumn column = sink.columns().get(index);
+      // A key needs its cast, because an ENUM and its label have different hashes.
+      boolean keepsEnum =
+          enumIndexes.contains(index)
+              && column.equals(ExchangeColumn.of(new Column(column.name(), "VARCHAR")))
+              && !sink.keyColumns().contains(column.name());
+      String value = "#" + (index + 1);
       columns.add(
-          column.formatCast("#" + position++) + " AS " + Sql.quoteIdentifier(column.name()));
+          (keepsEnum ? value : column.formatCast(value))
+              + " AS "
+              + Sql.quoteIdentifier(column.name()));
     }
     return "SELECT " + columns + " FROM (" + sql + "\n)";
   }
 
   /** Returns the query that {@link #writeRows} needs for the rows of {@code sql}. */
   public static String formatQuery(ExchangeSink sink, String sql) {
+    return formatQuery(sink, sql, Set.of());
+  }
+
+  /**
+   * Returns that query, in which the ENUM columns at {@code enumIndexes} need not become strings.
+   */
+  public static String formatQuery(ExchangeSink sink, String sql, Set<Integer> enumIndexes) {
     RangePartitioning ranges = sink.ranges();
-    String rowsSql = formatConversion(sink, sql);
+    String rowsSql = formatConversion(sink, sql, enumIndexes);
     return sink.keyColumns().isEmpty()
         ? rowsSql
         : "SELECT *, "
@@ -102,6 +154,7 @@ public final class ExchangeWriter implements AutoCloseable {
     if (blocks == null) {
       blocks =
           new BlockWriter(rowType, sink.partitionCount(), bufferBytes, isOrdered, spool::addRun);
+      blocks.setMinimumCompressionRatio(minimumCompressionRatio);
     }
     blocks.setKeyReader(keyReader);
     blocks.writeRows(query, keyFilter);

@@ -1,31 +1,41 @@
 package dev.stagewrite.query.exchange;
 
-import static dev.stagewrite.query.engine.StringLayout.MAXIMUM_INLINE_BYTES;
-
-import dev.stagewrite.query.engine.NativeFunction;
-import dev.stagewrite.query.engine.NativeMemory;
 import dev.stagewrite.query.exchange.block.BlockWriter;
+import dev.stagewrite.query.exchange.block.SortKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Assigns sort keys to the exchange partitions between sampled bounds. */
+/**
+ * Assigns sort keys to the exchange partitions between sampled bounds. A binary search without
+ * branches compares the leading words of a whole chunk's keys, and only ties compare whole keys.
+ */
 final class RangeRouter implements BlockWriter.KeyReader {
-  private static final int STRING_BYTES = 16;
-  private final int partitionCount;
+  /** The difference of two words of this size cannot overflow. */
+  private static final int WORD_BYTES = 7;
+
+  private static final int MAXIMUM_WORD_COUNT = 4;
+
   private final byte[][] bounds;
 
-  /** The first 8 bytes of each bound, in a form whose signed order is their byte order. */
-  private final long[] boundPrefixes;
+  /** Keys are cut after the longest bound, which changes no comparison. */
+  private final int maximumKeyLength;
 
-  private final ByteBuffer key;
-  private int keyLength;
-  private long keyPrefix;
+  /** The leading words of the bounds, padded with maximum values to a power of two. */
+  private final long[][] boundWords;
+
+  private final long[] partitionPositions;
+  private final SortKeys keys = new SortKeys();
+  private final long[][] keyWords;
+  private final long[] borrows = new long[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+
+  /** For each row, the number of bounds whose leading words are below its key's. */
+  private final int[] ranks = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+
   private int tieCount;
 
   RangeRouter(List<String> hexQuantiles, int partitionCount) {
-    this.partitionCount = partitionCount;
     bounds = new byte[hexQuantiles.isEmpty() ? 0 : partitionCount - 1][];
     Arrays.setAll(
         bounds,
@@ -33,69 +43,89 @@ final class RangeRouter implements BlockWriter.KeyReader {
             HexFormat.of()
                 .parseHex(
                     hexQuantiles.get((int) ((index + 1L) * hexQuantiles.size() / partitionCount))));
-    boundPrefixes =
-        Arrays.stream(bounds)
-            .mapToLong(
-                bound ->
-                    ByteBuffer.wrap(Arrays.copyOf(bound, Long.BYTES)).getLong() ^ Long.MIN_VALUE)
-            .toArray();
-    key =
-        ByteBuffer.allocate(
-            STRING_BYTES + Arrays.stream(bounds).mapToInt(bound -> bound.length).max().orElse(0));
+    int maximumBoundLength = Arrays.stream(bounds).mapToInt(bound -> bound.length).max().orElse(0);
+    maximumKeyLength = maximumBoundLength + Long.BYTES;
+    int wordCount =
+        Math.min(MAXIMUM_WORD_COUNT, (maximumBoundLength + WORD_BYTES / 2) / WORD_BYTES);
+    keyWords = new long[wordCount][BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+    boundWords = new long[wordCount][2 * Integer.highestOneBit(bounds.length | 1)];
+    for (int word = 0; word < wordCount; word++) {
+      Arrays.fill(boundWords[word], Long.MAX_VALUE);
+      for (int index = 0; index < bounds.length; index++) {
+        boundWords[word][index] =
+            ByteBuffer.wrap(Arrays.copyOf(bounds[index], maximumKeyLength))
+                    .getLong(WORD_BYTES * word)
+                >>> Byte.SIZE;
+      }
+    }
+    partitionPositions = new long[partitionCount];
+    Arrays.setAll(partitionPositions, index -> ((((long) index << 32) / partitionCount) + 1) << 32);
   }
 
   @Override
   public void readPositions(ByteBuffer vector, int rowCount, long[] positions) {
-    ByteBuffer strings =
-        NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) STRING_BYTES * rowCount);
-
+    keys.clear();
+    keys.appendVector(vector, rowCount, maximumKeyLength);
+    for (int word = 0; word < keyWords.length; word++) {
+      long[] target = keyWords[word];
+      for (int row = 0; row < rowCount; row++) {
+        target[row] = keys.getWord(row, WORD_BYTES * word) >>> Byte.SIZE;
+      }
+    }
+    Arrays.fill(ranks, 0);
+    for (int step = Integer.highestOneBit(bounds.length); step > 0; step /= 2) {
+      advanceRanks(step, rowCount);
+    }
     for (int row = 0; row < rowCount; row++) {
-      loadKey(strings, STRING_BYTES * row);
-      positions[row] = ((((long) findPartition() << 32) / partitionCount) + 1) << 32;
+      positions[row] = partitionPositions[hasEqualWords(row) ? findPartition(row) : ranks[row]];
     }
   }
 
-  /** A key is cut after the longest bound, which changes no comparison. */
-  private void loadKey(ByteBuffer strings, int offset) {
-    keyLength = Math.min(strings.getInt(offset), key.capacity());
-    if (keyLength <= MAXIMUM_INLINE_BYTES) {
-      key.putLong(0, Long.reverseBytes(strings.getLong(offset + 4)));
-      key.putInt(8, Integer.reverseBytes(strings.getInt(offset + 12)));
-    } else {
-      NativeMemory.copyToArray(strings.getLong(offset + 8), key.array(), 0, keyLength);
+  /** Adds {@code step} to each rank that is followed by so many further bounds below the key. */
+  private void advanceRanks(int step, int rowCount) {
+    for (int word = keyWords.length - 1; word >= 0; word--) {
+      long[] minuends = boundWords[word];
+      long[] subtrahends = keyWords[word];
+      for (int row = 0; row < rowCount; row++) {
+        borrows[row] = (minuends[ranks[row] + step - 1] - subtrahends[row] + borrows[row]) >> 63;
+      }
     }
-    long mask = keyLength >= Long.BYTES ? -1L : ~(-1L >>> (Byte.SIZE * keyLength));
-    keyPrefix = (key.getLong(0) & mask) ^ Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      ranks[row] += step & (int) borrows[row];
+      borrows[row] = 0;
+    }
   }
 
-  private int findPartition() {
-    int first = countBoundsBelow(/* includesEqual= */ false);
-    if (first + 1 >= bounds.length || compareBound(first + 1) != 0) {
+  private boolean hasEqualWords(int row) {
+    long differences = 0;
+    for (int word = 0; word < keyWords.length; word++) {
+      differences |= boundWords[word][ranks[row]] ^ keyWords[word][row];
+    }
+    return differences == 0;
+  }
+
+  private int findPartition(int row) {
+    int first = countBoundsBelow(row, /* includesEqual= */ false);
+    if (first + 1 >= bounds.length || keys.compareKey(row, bounds[first + 1]) != 0) {
       return first;
     }
     // The key equals several bounds, so the partitions between them hold nothing else.
     return first
         + 1
-        + Math.floorMod(tieCount++, countBoundsBelow(/* includesEqual= */ true) - first - 1);
+        + Math.floorMod(tieCount++, countBoundsBelow(row, /* includesEqual= */ true) - first - 1);
   }
 
-  private int countBoundsBelow(boolean includesEqual) {
-    int low = 0;
+  private int countBoundsBelow(int row, boolean includesEqual) {
+    int low = ranks[row];
     int high = bounds.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (compareBound(middle) < (includesEqual ? 1 : 0)) {
+      if (keys.compareKey(row, bounds[middle]) > (includesEqual ? -1 : 0)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
-  }
-
-  private int compareBound(int index) {
-    return boundPrefixes[index] != keyPrefix
-        ? Long.compare(boundPrefixes[index], keyPrefix)
-        : Arrays.compareUnsigned(bounds[index], 0, bounds[index].length, key.array(), 0, keyLength);
   }
 }

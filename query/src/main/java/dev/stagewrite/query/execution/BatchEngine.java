@@ -1,6 +1,7 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.engine.BucketFunctions;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
@@ -10,10 +11,14 @@ import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.scan.ScanFunction;
 import dev.stagewrite.query.sink.ResultStream;
+import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,8 @@ final class BatchEngine implements AutoCloseable {
   private boolean hasBucketFunctions;
   private @Nullable Preparation preparation;
   private @Nullable ResultStream query;
+  private @Nullable Preparation describedPreparation;
+  private Set<Integer> enumIndexes = Set.of();
 
   /** A query, the statements that create its views, and the columns of their table functions. */
   record Preparation(List<String> statements, List<Object> signatures, String sql) {}
@@ -76,19 +83,45 @@ final class BatchEngine implements AutoCloseable {
     }
   }
 
+  /** Registers the functions that {@code sql} calls. */
+  void registerFunctions(String sql) {
+    if (!hasBucketFunctions && BucketFunctions.isUsedBy(sql)) {
+      BucketFunctions.registerFunctions(engine);
+      hasBucketFunctions = true;
+    }
+  }
+
+  private void createViews(Preparation next) {
+    String statements = String.join("; ", next.statements());
+    registerFunctions(statements + next.sql());
+    preparation = null;
+    if (!statements.isEmpty()) {
+      engine.execute(statements);
+    }
+  }
+
+  /** Returns the indexes of a query's ENUM columns. */
+  Set<Integer> findEnumColumns(Preparation next) {
+    if (!next.equals(describedPreparation)) {
+      createViews(next);
+      List<Column> columns = engine.describeQuery("FROM (" + next.sql() + "\n)");
+      enumIndexes =
+          IntStream.range(0, columns.size())
+              .filter(index -> columns.get(index).type().getKind() == SqlType.Kind.ENUM)
+              .boxed()
+              .collect(Collectors.toSet());
+      describedPreparation = next;
+    }
+    return enumIndexes;
+  }
+
   ResultStream prepareQuery(Preparation next) {
     if (query == null || !next.equals(preparation)) {
       if (query != null) {
         query.close();
         query = null;
       }
-      if (!next.statements().isEmpty()) {
-        engine.execute(String.join("; ", next.statements()));
-      }
-      if (!hasBucketFunctions && BucketFunctions.isUsedBy(next.sql())) {
-        BucketFunctions.registerFunctions(engine);
-        hasBucketFunctions = true;
-      }
+      createViews(next);
       query = new ResultStream(engine, next.sql());
       preparation = next;
     }

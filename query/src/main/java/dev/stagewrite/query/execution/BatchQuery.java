@@ -5,6 +5,7 @@ import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.sink.ResultStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the views of one batch's sources, and prepares a query of them. */
@@ -61,6 +62,13 @@ final class BatchQuery {
 
   void setEnumType(String enumType) {
     this.enumType = enumType;
+  }
+
+  /** Returns the indexes of the ENUM columns of {@code sql}; none unless a scan returns ENUMs. */
+  Set<Integer> findEnumColumns(String sql) {
+    return enumType == null
+        ? Set.of()
+        : engine.findEnumColumns(new BatchEngine.Preparation(statements, signatures, sql));
   }
 
   /** Creates the views and prepares {@code sql}, unless the engine's last batch had the same. */

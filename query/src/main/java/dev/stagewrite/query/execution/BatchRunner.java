@@ -99,7 +99,13 @@ public final class BatchRunner implements AutoCloseable {
     this.memoryPool = memoryPool;
     this.reductions = new ReductionTracker(plan.sizing().slotCount());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
-    this.fetcher = new SourceFetcher(stages, engines, settings.scratchRoot(), scratchSpace);
+    this.fetcher =
+        new SourceFetcher(
+            stages,
+            engines,
+            settings.scratchRoot(),
+            scratchSpace,
+            memoryPool.getEncoderHeapBytes() / 3);
   }
 
   /**
@@ -221,7 +227,11 @@ public final class BatchRunner implements AutoCloseable {
         : new ExchangeUpload(
             job,
             task,
-            new ExchangeWriter(stage, scratchSpace, memoryPool.getEncoderHeapBytes()),
+            new ExchangeWriter(
+                stage,
+                scratchSpace,
+                memoryPool.getEncoderHeapBytes(),
+                job.getTable().getEnvironment().exchange().isConfinedToMachine()),
             reductions);
   }
 

@@ -5,23 +5,28 @@ import dev.stagewrite.query.exchange.FetchedExchange;
 import dev.stagewrite.query.exchange.block.BlockFile;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
+import dev.stagewrite.query.exchange.block.SortedRows;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.RowOrder;
 
 /**
  * One batch's rows of an exchange. The segments of a PARTITIONED source may hold more than {@code
  * range}.
+ *
+ * @param sortedRows the memory that the passes over a sorted source share
  */
 record ExchangeScan(
     QueryPlan plan,
     ExchangeSource source,
     ExchangeSink sink,
     FetchedExchange rows,
-    ExchangeRange range)
+    ExchangeRange range,
+    SortedRows sortedRows)
     implements BatchSource {
 
   @Override
@@ -31,6 +36,10 @@ record ExchangeScan(
     ExchangeRange passRange = query.getPass().selectRange(range);
     boolean hasOtherRows =
         source.mode() == ReadMode.PARTITIONED && !passRange.isAlignedWith(sink.partitionCount());
+    BlockFile blocks = selectBlocks(query.getPass());
+    RowOrder order = source.order();
+    boolean isSortedOnHeap =
+        order != null && sortOnHeap(query.getEngine(), function, blocks, order);
     query.addView(
         source.viewName(),
         formatView(
@@ -40,13 +49,26 @@ record ExchangeScan(
             function.formatSelect()
                 + (hasOtherRows
                     ? " WHERE " + ExchangeWriter.formatRangeCondition(sink, passRange)
-                    : "")));
+                    : "")
+                + (order == null || isSortedOnHeap ? "" : " ORDER BY " + order.termsSql())));
     query.addSignature(rowType);
-    function.runWithFile(
-        rowType,
-        selectBlocks(query.getPass()),
-        query.getEngine().getSettings().threadCount(),
-        statements);
+    if (isSortedOnHeap) {
+      function.runWithSortedRows(rowType, blocks, sortedRows, statements);
+    } else {
+      function.runWithFile(
+          rowType, blocks, query.getEngine().getSettings().threadCount(), statements);
+    }
+  }
+
+  /** Returns false if the rows need DuckDB's sort, which can spill. */
+  private boolean sortOnHeap(
+      BatchEngine engine, BlockScanFunction function, BlockFile blocks, RowOrder order) {
+    engine.registerFunctions(order.keySql());
+    return sortedRows.loadRows(
+        engine.getRowType(sink),
+        blocks,
+        consumer ->
+            function.evaluateExpression(engine.getRowType(sink), blocks, order.keySql(), consumer));
   }
 
   BlockFile selectBlocks(Pass pass) {
@@ -79,6 +101,7 @@ record ExchangeScan(
 
   @Override
   public void close() {
+    sortedRows.close();
     rows.close();
   }
 }

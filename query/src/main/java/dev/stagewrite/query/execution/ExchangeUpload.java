@@ -65,7 +65,8 @@ final class ExchangeUpload implements BatchSink {
       file = ParquetExchange.writeRows(query.getEngine().getEngine(), sink, sql);
     } else {
       RowType rowType = query.getEngine().getRowType(sink);
-      ResultStream rows = query.prepareQuery(ExchangeWriter.formatQuery(sink, sql));
+      ResultStream rows =
+          query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
       writer.loadRanges(query.getEngine().getEngine());
       writer.writeRows(rows, rowType, keyFilter);
     }

@@ -24,7 +24,9 @@ final class PassSizer {
     ExchangeRange range = task.description().ranges().values().iterator().next();
     StagePlan stage = task.getStage();
     long rowCount = sumRows(sources, 1);
-    int passCount = (int) Math.min(range.endPart() - range.firstPart(), rowCount / PASS_ROW_COUNT);
+    // Passes of uneven size must all fit the heap of a sort.
+    long passRowCount = task.readsSortRanges() ? PASS_ROW_COUNT / 2 : PASS_ROW_COUNT;
+    int passCount = (int) Math.min(range.endPart() - range.firstPart(), rowCount / passRowCount);
     if (stage.hints().unreducedSql() != null) {
       passCount =
           (int)

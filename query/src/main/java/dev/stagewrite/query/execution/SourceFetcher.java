@@ -6,6 +6,7 @@ import dev.stagewrite.query.exchange.ExchangeFetcher;
 import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.FetchedExchange;
 import dev.stagewrite.query.exchange.ParquetExchange;
+import dev.stagewrite.query.exchange.block.SortedRows;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.BatchDescription;
@@ -37,6 +38,7 @@ final class SourceFetcher implements AutoCloseable {
   private final QueryPlan plan;
   private final JoinFilterEvaluator joinFilters;
   private final ScratchSpace scratchSpace;
+  private final long sortHeapBytes;
   private final InputFetcher inputFetcher;
   private final ExchangeFetcher exchangeFetcher;
   private final ParquetExchange parquetExchange;
@@ -59,7 +61,13 @@ final class SourceFetcher implements AutoCloseable {
     }
   }
 
-  SourceFetcher(JobStages stages, EnginePool engines, Path scratchRoot, ScratchSpace scratchSpace) {
+  SourceFetcher(
+      JobStages stages,
+      EnginePool engines,
+      Path scratchRoot,
+      ScratchSpace scratchSpace,
+      long sortHeapBytes) {
+    this.sortHeapBytes = sortHeapBytes;
     Job job = stages.getJob();
     this.stages = stages;
     this.joinFilters = new JoinFilterEvaluator(engines);
@@ -127,7 +135,13 @@ final class SourceFetcher implements AutoCloseable {
             ? ExchangeRange.ofAll(stages.readBatchCount(source.producerStage()))
             : batch.ranges().get(source.viewName());
     if (range == null) {
-      return new ExchangeScan(plan, source, sink, FetchedExchange.EMPTY, ExchangeRange.ofAll(0));
+      return new ExchangeScan(
+          plan,
+          source,
+          sink,
+          FetchedExchange.EMPTY,
+          ExchangeRange.ofAll(0),
+          new SortedRows(sortHeapBytes));
     }
     if (sink.isParquet()) {
       return new ParquetExchangeScan(
@@ -142,7 +156,12 @@ final class SourceFetcher implements AutoCloseable {
     }
 
     return new ExchangeScan(
-        plan, source, sink, exchangeFetcher.fetchRange(source, range, checkCancellation), range);
+        plan,
+        source,
+        sink,
+        exchangeFetcher.fetchRange(source, range, checkCancellation),
+        range,
+        new SortedRows(sortHeapBytes));
   }
 
   @Override

@@ -9,10 +9,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputName if not null, the view has the columns of this input instead; those that the
  *     exchange lacks are NULL
+ * @param order if not null, the view is sorted instead
  */
 public record ExchangeSource(
-    String viewName, int producerStage, ReadMode mode, @Nullable String inputName)
+    String viewName,
+    int producerStage,
+    ReadMode mode,
+    @Nullable String inputName,
+    @Nullable RowOrder order)
     implements StageSource {
+  /** Creates a source that is not sorted. */
+  public ExchangeSource(
+      String viewName, int producerStage, ReadMode mode, @Nullable String inputName) {
+    this(viewName, producerStage, mode, inputName, null);
+  }
 
   /** Creates a source whose view has the columns of the exchange. */
   public ExchangeSource(String viewName, int producerStage, ReadMode mode) {

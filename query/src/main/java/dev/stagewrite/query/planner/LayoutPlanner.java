@@ -7,6 +7,7 @@ import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.RangePartitioning;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.RowOrder;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import dev.stagewrite.query.plan.StagePlan;
@@ -31,6 +32,9 @@ final class LayoutPlanner {
   private static final String ROWS_VIEW = "arranged_rows";
   private static final ExchangeColumn PARTITION_HASH =
       new ExchangeColumn("partition_hash", "CAST(NULL AS UBIGINT)");
+
+  /** Every row carries these bits. They leave 64 values for each of 16,384 exchange partitions. */
+  private static final int PARTITION_HASH_BITS = 20;
 
   /** One batch sorts this much faster than two more stages could sample it. */
   private static final long SINGLE_SORT_BYTES = 16_000_000;
@@ -144,16 +148,24 @@ final class LayoutPlanner {
 
   private void exchangeByHash(List<SortKey> hashedKeys, boolean isSorted) {
     List<ExchangeColumn> columns = new ArrayList<>(listExchangeColumns());
-    columns.add(PARTITION_HASH);
-    String hash =
-        hashedKeys.isEmpty()
-            ? "0"
-            : "hash(" + String.join(", ", SortKey.listColumns(hashedKeys)) + ")";
+    List<String> keys = List.copyOf(SortKey.listColumns(hashedKeys));
+    String items = formatExchangeItems();
+    if (keys.isEmpty()
+        || context.statement().hasCollation()
+        || !columns.stream().map(ExchangeColumn::name).toList().containsAll(keys)) {
+      columns.add(PARTITION_HASH);
+      items +=
+          keys.isEmpty()
+              ? ", 0"
+              : ", hash(%s) >> %s"
+                  .formatted(String.join(", ", keys), Long.SIZE - PARTITION_HASH_BITS);
+      keys = List.of(PARTITION_HASH.name());
+    }
     addProducer(
         changeLastStage(
-            "SELECT " + formatExchangeItems() + ", " + hash + " FROM " + rows.formatTable(),
+            "SELECT " + items + " FROM " + rows.formatTable(),
             lastStage.sources(),
-            new ExchangeSink(columns, List.of(PARTITION_HASH.name())),
+            new ExchangeSink(columns, keys),
             lastStage.reproducibility()));
     addWriter(Arrangement.TABLE_PARTITIONS, isSorted);
   }
@@ -166,9 +178,7 @@ final class LayoutPlanner {
     batches.add(List.of());
     List<ExchangeColumn> columns = listExchangeColumns();
     RangePartitioning ranges =
-        new RangePartitioning(
-            carriesSortKey() ? RangeSampler.SORT_KEY.name() : formatSortKey(),
-            RangeSampler.QUANTILES_SQL);
+        new RangePartitioning(formatExchangeKey(), RangeSampler.QUANTILES_SQL);
     addProducer(
         changeLastStage(
             "SELECT " + formatExchangeItems() + " FROM " + rows.formatTable(),
@@ -197,16 +207,23 @@ final class LayoutPlanner {
         carriesSortKey()
             ? List.of(new SortKey(RangeSampler.SORT_KEY.name(), false, false))
             : listAllKeys();
+    RowOrder sourceOrder =
+        arrangement == Arrangement.SORT_RANGES
+            ? new RowOrder(formatExchangeKey(), formatTerms(order))
+            : null;
+    boolean hasOrderBy = isSorted && sourceOrder == null;
     stages.add(
         new StagePlan(
-            formatResult(ROWS_VIEW, isSorted ? order : List.of()),
+            formatResult(ROWS_VIEW, hasOrderBy ? order : List.of()),
             isSorted ? "sort and write the rows" : "write the rows in full files",
-            List.of(new ExchangeSource(ROWS_VIEW, stages.size() - 1, ReadMode.PARTITIONED)),
+            List.of(
+                new ExchangeSource(
+                    ROWS_VIEW, stages.size() - 1, ReadMode.PARTITIONED, null, sourceOrder)),
             new TableSink(arrangement, layout.targetFileSizeBytes()),
             lastStage.estimatedOutputBytes(),
             lastStage.estimatedOutputBytes(),
             Reproducibility.NONE,
-            !isSorted,
+            !hasOrderBy,
             StageHints.NONE));
     batches.add(List.of());
   }
@@ -250,6 +267,14 @@ final class LayoutPlanner {
         + (carriesSortKey() ? ", " + formatSortKey() : "");
   }
 
+  private String formatExchangeKey() {
+    return carriesSortKey() ? RangeSampler.SORT_KEY.name() : formatSortKey();
+  }
+
+  private static String formatTerms(List<SortKey> order) {
+    return order.stream().map(SortKey::formatTerm).collect(Collectors.joining(", "));
+  }
+
   private List<SortKey> listAllKeys() {
     return Stream.concat(partitionKeys.stream(), sortKeys.stream()).toList();
   }
@@ -275,10 +300,6 @@ final class LayoutPlanner {
     return "SELECT "
         + rows.formatResultItems()
         + " FROM "
-        + (order.isEmpty()
-            ? table
-            : order.stream()
-                .map(SortKey::formatTerm)
-                .collect(Collectors.joining(", ", "(FROM " + table + " ORDER BY ", ")")));
+        + (order.isEmpty() ? table : "(FROM " + table + " ORDER BY " + formatTerms(order) + ")");
   }
 }

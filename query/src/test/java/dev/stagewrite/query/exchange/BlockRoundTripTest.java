@@ -9,6 +9,7 @@ import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockFile;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
+import dev.stagewrite.query.exchange.block.SortedRows;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.Reproducibility;
@@ -22,17 +23,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the rows of a query with those that an exchange object of it gives back. */
 class BlockRoundTripTest {
   @TempDir private Path directory;
   private final List<ExchangeWriter> writers = new ArrayList<>();
+  private Set<Integer> enumIndexes = Set.of();
+  private boolean isConfinedToMachine;
   private Engine engine;
   private ScratchSpace scratchSpace;
 
@@ -93,6 +98,105 @@ class BlockRoundTripTest {
               + " END AS v FROM range(12000) t(i)",
           partitionCount);
     }
+    assertSorted(
+        function,
+        "SELECT i, CASE WHEN i < 2500 OR hash(i) % 5 > 0 THEN "
+            + value
+            + " END AS v FROM range(5000) t(i)",
+        "hash(i)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0",
+        "(hash(i) % 3)::INT - 1",
+        "CASE WHEN i % 7 > 0 THEN (hash(i) % 900)::DOUBLE - 450 END",
+        "repeat('a long common prefix', i % 3) || md5((i % 200)::VARCHAR)[1:i % 11]",
+        "range(i % 4)"
+      })
+  void sortsOnTheHeapLikeDuckDb(String value) throws IOException {
+    assertSorted(
+        new BlockScanFunction(engine, 0),
+        "SELECT i, " + value + " AS v FROM range(5000) t(i)",
+        "v");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 1, i", "1000, 5000, i", "2, 2000, v"})
+  void refusesToSortLargeRowsOrKeysOnTheHeap(int rowCount, int length, String key)
+      throws IOException {
+    String sql =
+        "SELECT i, repeat('x', %s) || i AS v FROM range(%s) t(i)".formatted(length, rowCount);
+    ExchangeSink sink = createSink(sql, 1);
+    try (RowType rowType = new RowType(engine, sink.columns());
+        SortedRows rows = new SortedRows(1_000_000)) {
+      assertThat(
+              loadRows(
+                  rows,
+                  new BlockScanFunction(engine, 0),
+                  rowType,
+                  writeFile(sql, sink, rowType),
+                  key))
+          .isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 3000})
+  void writesAnEnumLikeItsLabels(int labelCount) throws IOException {
+    engine.execute(
+        "CREATE MACRO format_label(n) AS repeat('é', n %% 9) || if(n = 0, '', n::VARCHAR); CREATE TYPE label AS ENUM (SELECT format_label(range) FROM range(%s))"
+            .formatted(labelCount));
+    String strings =
+        "SELECT i, CASE WHEN i %% 7 > 0 THEN format_label(i %% %s) END AS v FROM range(20000) t(i)"
+            .formatted(labelCount);
+    String enums = "SELECT i, v::label AS v FROM (" + strings + ")";
+    ExchangeSink sink =
+        new ExchangeSink(
+                engine.describeQuery(strings).stream().map(ExchangeColumn::of).toList(),
+                List.of("i"))
+            .withPartitionCount(3);
+    BlockScanFunction function = new BlockScanFunction(engine, 0);
+    try (RowType rowType = new RowType(engine, sink.columns())) {
+      ExchangeOutput expected =
+          (ExchangeOutput) writeRows(strings, sink, rowType, Reproducibility.NONE).description();
+      enumIndexes = Set.of(1);
+      ExchangeOutput actual =
+          (ExchangeOutput) writeRows(enums, sink, rowType, Reproducibility.NONE).description();
+
+      assertThat(
+              engine
+                  .describeQuery(ExchangeWriter.formatQuery(sink, enums, enumIndexes))
+                  .get(1)
+                  .type())
+          .isNotEqualTo("VARCHAR");
+      assertThat(actual.hasSameRows(expected)).isTrue();
+      assertThat(actual.decodedBytes()).isEqualTo(expected.decodedBytes());
+      function.runWithFile(
+          rowType,
+          writeFile(enums, sink, rowType),
+          1,
+          () ->
+              assertThat(listRows(function.formatSelect(), "FROM r ORDER BY i"))
+                  .isEqualTo(listRows(strings, "FROM r")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, 16, 24", "true, 1, 32, 34", "true, 20, 16, 40"})
+  void compressesOnlyVeryRepetitiveStringsWithinOneMachine(
+      boolean isConfined, int repeatCount, long minimumRowBytes, long maximumRowBytes) {
+    String sql =
+        "SELECT i, repeat(md5(i::VARCHAR), %s) AS v FROM range(5000) t(i)".formatted(repeatCount);
+    ExchangeSink sink = createSink(sql, 1);
+    isConfinedToMachine = isConfined;
+    try (RowType rowType = new RowType(engine, sink.columns())) {
+      assertThat(
+              writeRows(sql, sink, rowType, Reproducibility.SAME_ROWS).payload().getSizeBytes()
+                  / 5000)
+          .isBetween(minimumRowBytes, maximumRowBytes);
+    }
   }
 
   @Test
@@ -152,19 +256,50 @@ class BlockRoundTripTest {
       BlockScanFunction function, String sql, int partitionCount, String query) throws IOException {
     ExchangeSink sink = createSink(sql, partitionCount);
     try (RowType rowType = new RowType(engine, sink.columns())) {
-      ExchangeFile file = writeRows(sql, sink, rowType, Reproducibility.NONE);
-      Path path = directory.resolve("blocks");
-      try (FileChannel channel =
-          FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        channel.write(file.payload().getBuffers().toArray(ByteBuffer[]::new));
-      }
       List<String> expected = listRows(sql, query);
       function.runWithFile(
           rowType,
-          new BlockFile(path, file.payload().getSizeBytes(), file.rowCount()),
+          writeFile(sql, sink, rowType),
           1,
           () -> assertThat(listRows(function.formatSelect(), query)).as(sql).isEqualTo(expected));
     }
+  }
+
+  private void assertSorted(BlockScanFunction function, String sql, String key) throws IOException {
+    ExchangeSink sink = createSink(sql, 7);
+    try (RowType rowType = new RowType(engine, sink.columns());
+        SortedRows rows = new SortedRows(100_000_000)) {
+      // The second load reuses the buffers of the first.
+      assertThat(
+              loadRows(
+                  rows, function, rowType, writeFile(sql + " OFFSET 4000", sink, rowType), key))
+          .isTrue();
+      BlockFile file = writeFile(sql, sink, rowType);
+      assertThat(loadRows(rows, function, rowType, file, key)).isTrue();
+      List<String> expected = listRows(sql, "FROM r ORDER BY " + key + " DESC NULLS FIRST, i");
+      function.runWithSortedRows(
+          rowType,
+          file,
+          rows,
+          () -> assertThat(listRows(function.formatSelect(), "FROM r")).isEqualTo(expected));
+    }
+  }
+
+  private static boolean loadRows(
+      SortedRows rows, BlockScanFunction function, RowType rowType, BlockFile file, String key) {
+    String keySql = "create_sort_key(" + key + ", 'DESC NULLS FIRST', i, 'ASC NULLS LAST')";
+    return rows.loadRows(
+        rowType, file, consumer -> function.evaluateExpression(rowType, file, keySql, consumer));
+  }
+
+  private BlockFile writeFile(String sql, ExchangeSink sink, RowType rowType) throws IOException {
+    ExchangeFile file = writeRows(sql, sink, rowType, Reproducibility.NONE);
+    Path path = directory.resolve("blocks");
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.write(file.payload().getBuffers().toArray(ByteBuffer[]::new));
+    }
+    return new BlockFile(path, file.payload().getSizeBytes(), file.rowCount());
   }
 
   private List<String> listRows(String sql, String query) {
@@ -188,12 +323,14 @@ class BlockRoundTripTest {
 
   private ExchangeFile writeRows(
       String sql, ExchangeSink sink, RowType rowType, Reproducibility reproducibility) {
-    try (ResultStream query = new ResultStream(engine, ExchangeWriter.formatQuery(sink, sql))) {
+    try (ResultStream query =
+        new ResultStream(engine, ExchangeWriter.formatQuery(sink, sql, enumIndexes))) {
       ExchangeWriter writer =
           new ExchangeWriter(
               new StagePlan(sql, "", List.of(), sink, 0, 0, reproducibility, true, StageHints.NONE),
               scratchSpace,
-              300_000);
+              300_000,
+              isConfinedToMachine);
       writers.add(writer);
       writer.writeRows(query, rowType, null);
       return writer.finishFile(false);

@@ -1,11 +1,14 @@
 package dev.stagewrite.query.planner;
 
+import static dev.stagewrite.query.planner.LayoutAssertions.assertClusteredByK;
+import static dev.stagewrite.query.planner.LayoutAssertions.groupByPartition;
+import static dev.stagewrite.query.planner.LayoutAssertions.listFiles;
+import static dev.stagewrite.query.planner.LayoutAssertions.loadMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.input.InputFile;
@@ -18,19 +21,13 @@ import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -91,7 +88,7 @@ class LayoutTest {
       String sql, String partitionBy, int expectedStageCount) {
     QueryRequest request = fixture.createRequest(sql).withPartitionBy(List.of(partitionBy));
     assertThat(runJob(request).stages()).hasSize(expectedStageCount);
-    List<DataFile> files = listFiles(request.table());
+    List<DataFile> files = listFiles(getTable(request));
     int partitionCount = groupByPartition(files).size();
     assertThat(files)
         .hasSizeBetween(
@@ -107,7 +104,7 @@ class LayoutTest {
             .withTargetFileSizeBytes(80_000);
     runJob(request);
     List<DataFile> files =
-        listFiles(request.table()).stream()
+        listFiles(getTable(request)).stream()
             .filter(file -> file.partition().get(0, Long.class) == 490)
             .toList();
     assertThat(
@@ -126,6 +123,7 @@ class LayoutTest {
       FROM e | k |
       FROM e | K desc nulls first, text |
       FROM e | k | bucket(3, v)
+      SELECT k, v, repeat(text, if(v % 500 = 0, 40, 1)) AS text FROM e | k, text | bucket(2, v)
       FROM e ORDER BY k | |
       FROM e ORDER BY k::INT | |
       SELECT k, text, DATE '2027-01-01' + k::INT AS d FROM e | d |
@@ -141,9 +139,16 @@ class LayoutTest {
             .withPartitionBy(partitionBy == null ? List.of() : List.of(partitionBy))
             .withTargetFileSizeBytes(500_000);
     runJob(request);
-    assertClusteredByK(request.table());
-    assertThat(listFiles(request.table()))
+    assertClusteredByK(getTable(request));
+    assertThat(listFiles(getTable(request)))
         .allSatisfy(file -> assertThat(file.recordCount()).isLessThan(8000));
+    // In the concatenated files, k changes its direction only where a file starts.
+    String reversalCount =
+        fixture
+            .queryColumn(
+                "SELECT least(count_if(step > 0), count_if(step < 0)) FROM (SELECT k - lag(k) OVER (ORDER BY rowid) AS step FROM actual_rows)")
+            .get(0);
+    assertThat(Integer.parseInt(reversalCount)).isLessThan(listFiles(getTable(request)).size());
   }
 
   @ParameterizedTest
@@ -167,10 +172,10 @@ class LayoutTest {
             QueryRequest.of("job-" + sql.length(), first.table(), sql, first.inputs())
                 .withTargetFileSizeBytes(50_000);
     runJob(overwrite.apply("SELECT text, k FROM e"));
-    assertClusteredByK(first.table());
-    assertThat(loadMetadata(first.table()).sortOrder().isSorted()).isTrue();
+    assertClusteredByK(getTable(first));
+    assertThat(loadMetadata(getTable(first)).sortOrder().isSorted()).isTrue();
     runJob(overwrite.apply("SELECT text FROM e"));
-    assertThat(loadMetadata(first.table()).sortOrder().isSorted()).isFalse();
+    assertThat(loadMetadata(getTable(first)).sortOrder().isSorted()).isFalse();
     assertThatThrownBy(() -> runJob(fixture.createRequest("FROM e").withSortBy("absent")))
         .hasMessageContaining("Sort column 'absent'");
   }
@@ -180,7 +185,7 @@ class LayoutTest {
     QueryRequest request =
         fixture.createRequest("SELECT -range AS k FROM range(300000)").withSortBy("k");
     fixture.runJob(fixture.openJob(request), 1);
-    assertThat(listFiles(request.table()).get(0).splitOffsets()).hasSize(2);
+    assertThat(listFiles(getTable(request)).get(0).splitOffsets()).hasSize(2);
   }
 
   @Test
@@ -190,7 +195,7 @@ class LayoutTest {
     QueryRequest request =
         fixture.createRequest("FROM large ORDER BY k").withTargetFileSizeBytes(4_000_000);
     runJob(request);
-    assertThat(listFiles(request.table())).hasSizeLessThanOrEqualTo(2);
+    assertThat(listFiles(getTable(request))).hasSizeLessThanOrEqualTo(2);
   }
 
   @Test
@@ -249,35 +254,7 @@ class LayoutTest {
     return QueryPlan.of(job);
   }
 
-  private static void assertClusteredByK(Location table) {
-    int fieldId = loadMetadata(table).schema().findField("k").fieldId();
-    Function<Map<Integer, ByteBuffer>, Long> decode =
-        bounds -> Conversions.fromByteBuffer(Types.LongType.get(), bounds.get(fieldId));
-    assertThat(listFiles(table)).hasSizeGreaterThan(3);
-    for (List<DataFile> files : groupByPartition(listFiles(table)).values()) {
-      assertThat(
-              files.stream()
-                  .map(
-                      file ->
-                          List.of(
-                              decode.apply(file.lowerBounds()), decode.apply(file.upperBounds())))
-                  .sorted(Comparator.comparingLong(range -> range.get(0) + range.get(1)))
-                  .flatMap(List::stream))
-          .isSorted();
-    }
-  }
-
-  private static Map<String, List<DataFile>> groupByPartition(List<DataFile> files) {
-    return files.stream().collect(Collectors.groupingBy(file -> file.partition().toString()));
-  }
-
-  private static TableMetadata loadMetadata(Location table) {
-    return Table.at(fixture.getEnvironment(), table).loadHead().metadata();
-  }
-
-  private static List<DataFile> listFiles(Location table) {
-    TableMetadata metadata = loadMetadata(table);
-    return SnapshotFiles.mapDataFiles(
-        fixture.getEnvironment(), metadata, metadata.currentSnapshot(), DataFile::copy);
+  private static Table getTable(QueryRequest request) {
+    return Table.at(fixture.getEnvironment(), request.table());
   }
 }

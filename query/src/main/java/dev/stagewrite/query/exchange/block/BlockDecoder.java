@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Fills the chunks of one thread of a scan. */
-final class BlockDecoder implements AutoCloseable {
+final class BlockDecoder implements ChunkFiller, AutoCloseable {
   /** A chunk takes no further block once its values have this size. */
   private static final int MAXIMUM_CHUNK_BYTES = 4 << 20;
 
@@ -30,12 +30,13 @@ final class BlockDecoder implements AutoCloseable {
     this.columns = columns;
   }
 
-  BlockReader getReader() {
-    return reader;
+  @Override
+  public ChunkFiller selectThreadFiller(Object threadKey) {
+    return reader.getDecoder(threadKey);
   }
 
-  /** Fills {@code chunk} with the next blocks, and returns its row count, which is 0 at the end. */
-  int fillChunk(ByteBuffer chunk) throws IOException {
+  @Override
+  public int fillChunk(ByteBuffer chunk) throws IOException {
     int rowCount = 0;
     long sizeBytes = 0;
     while (sizeBytes < MAXIMUM_CHUNK_BYTES) {

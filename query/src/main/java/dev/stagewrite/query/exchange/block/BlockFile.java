@@ -1,5 +1,9 @@
 package dev.stagewrite.query.exchange.block;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record BlockFile(@Nullable Path path, List<Extent> extents) {
   /** A file without rows. */
   public static final BlockFile EMPTY = new BlockFile(null, List.of());
+
+  private static final int READ_BYTES = 64 << 10;
 
   /** Consecutive blocks of one exchange partition. */
   public record Extent(int partition, long offset, long length, long rowCount) {}
@@ -29,6 +35,15 @@ public record BlockFile(@Nullable Path path, List<Extent> extents) {
   /** Returns the size of all extents. */
   public long sumSizeBytes() {
     return extents.stream().mapToLong(Extent::length).sum();
+  }
+
+  /** Opens the concatenated extents. */
+  DataInputStream openStream() throws IOException {
+    return new DataInputStream(
+        path == null
+            ? InputStream.nullInputStream()
+            : new BufferedInputStream(
+                new ExtentStream(path, extents), (int) Math.min(READ_BYTES, sumSizeBytes() + 1)));
   }
 
   /** Returns the blocks of the partitions from {@code first} to before {@code end}. */

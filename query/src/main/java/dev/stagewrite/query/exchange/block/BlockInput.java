@@ -74,7 +74,18 @@ public final class BlockInput {
     byte[] source = bytes;
     long mask = -1L >>> (Long.SIZE - bitWidth);
     long bitOffset = 8L * position;
-    for (int index = start; index < start + count; index++) {
+    int groupedEnd = bitWidth > 14 ? start : start + (count & ~3);
+    for (int index = start; index < groupedEnd; index += 4) {
+      long word = (long) BlockOutput.LONGS.get(source, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+      target[index] = minimum + (word & mask);
+      word >>>= bitWidth;
+      target[index + 1] = minimum + (word & mask);
+      word >>>= bitWidth;
+      target[index + 2] = minimum + (word & mask);
+      target[index + 3] = minimum + ((word >>> bitWidth) & mask);
+      bitOffset += 4L * bitWidth;
+    }
+    for (int index = groupedEnd; index < start + count; index++) {
       long word = (long) BlockOutput.LONGS.get(source, (int) (bitOffset >>> 3));
       target[index] = minimum + ((word >>> (bitOffset & 7)) & mask);
       bitOffset += bitWidth;

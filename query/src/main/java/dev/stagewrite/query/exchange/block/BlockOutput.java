@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A growing array of encoded bytes. It has padding after its end, so whole words can be written.
  */
 public final class BlockOutput {
-  static final int PADDING_BYTES = 16;
+  static final int PADDING_BYTES = 48;
 
   /** Set in the first byte of packed numbers that are differences of consecutive values. */
   static final int DELTA_FLAG = 0x80;
@@ -136,9 +136,16 @@ public final class BlockOutput {
         LONGS.set(target, position + Long.BYTES * index, values[index] - minimum);
       }
     } else {
+      int groupedCount = bitWidth > 28 ? 0 : count & ~7;
+      if (bitWidth <= 14) {
+        packQuadruples(values, groupedCount, minimum, bitWidth);
+      } else {
+        packPairs(values, groupedCount, minimum, bitWidth);
+      }
+      position += groupedCount / Byte.SIZE * bitWidth;
       long pendingBits = 0;
       int pendingCount = 0;
-      for (int index = 0; index < count; index++) {
+      for (int index = groupedCount; index < count; index++) {
         pendingBits |= (values[index] - minimum) << pendingCount;
         pendingCount += bitWidth;
         LONGS.set(target, position, pendingBits);
@@ -148,5 +155,43 @@ public final class BlockOutput {
       }
     }
     size += length;
+  }
+
+  /** Packs four values in each step. One subtraction removes the minimum from all of them. */
+  private void packQuadruples(long[] values, int count, long minimum, int bitWidth) {
+    byte[] target = bytes;
+    long factor = 1L << bitWidth;
+    long minimums = minimum * (1 + factor) * (1 + factor * factor);
+    int position = size;
+    long pendingBits = 0;
+    int pendingCount = 0;
+    for (int index = 0; index < count; index += 4) {
+      long word =
+          values[index]
+              + factor
+                  * (values[index + 1] + factor * (values[index + 2] + factor * values[index + 3]));
+      pendingBits |= (word - minimums) << pendingCount;
+      pendingCount += 4 * bitWidth;
+      LONGS.set(target, position, pendingBits);
+      position += pendingCount >>> 3;
+      pendingBits >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
+  }
+
+  private void packPairs(long[] values, int count, long minimum, int bitWidth) {
+    byte[] target = bytes;
+    long minimums = minimum + (minimum << bitWidth);
+    int position = size;
+    long pendingBits = 0;
+    int pendingCount = 0;
+    for (int index = 0; index < count; index += 2) {
+      pendingBits |= (values[index] + (values[index + 1] << bitWidth) - minimums) << pendingCount;
+      pendingCount += 2 * bitWidth;
+      LONGS.set(target, position, pendingBits);
+      position += pendingCount >>> 3;
+      pendingBits >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
   }
 }

@@ -1,11 +1,8 @@
 package dev.stagewrite.query.exchange.block;
 
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * One scan of a {@link BlockFile}. Several threads may fill chunks at once, each with other blocks.
  */
 final class BlockReader implements AutoCloseable {
-  private static final int READ_BYTES = 64 << 10;
-
   private final RowType rowType;
   private final List<Integer> projection;
   private final DataInputStream stream;
@@ -30,14 +25,7 @@ final class BlockReader implements AutoCloseable {
     this.rowType = rowType;
     this.projection = projection;
     this.remainingBytes = file.sumSizeBytes();
-    Path path = file.path();
-    this.stream =
-        new DataInputStream(
-            path == null
-                ? InputStream.nullInputStream()
-                : new BufferedInputStream(
-                    new ExtentStream(path, file.extents()),
-                    (int) Math.min(READ_BYTES, remainingBytes + 1)));
+    this.stream = file.openStream();
   }
 
   /** Returns the decoder of the thread that {@code threadKey} identifies. */

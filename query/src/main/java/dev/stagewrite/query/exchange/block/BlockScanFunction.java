@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.sink.ResultStream;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table function through which an engine reads one {@link BlockFile} after another. */
 public final class BlockScanFunction {
+  private final Engine engine;
   private final String name;
   private final Queue<BlockReader> readers = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Binding binding;
@@ -26,13 +29,15 @@ public final class BlockScanFunction {
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private volatile @Nullable StagewriteException failure;
 
-  private record Binding(RowType rowType, BlockFile file, int threadCount) {}
+  private record Binding(
+      RowType rowType, BlockFile file, int threadCount, @Nullable SortedRows sortedRows) {}
 
   /** Registers the function in {@code engine} under a name that {@code index} makes unique. */
   public BlockScanFunction(Engine engine, int index) {
+    this.engine = engine;
     name = "stagewrite_exchange_" + index;
     try {
-      new Callbacks().registerFunction(engine.getConnection(), name, BlockDecoder.class);
+      new Callbacks().registerFunction(engine.getConnection(), name, ChunkFiller.class);
     } catch (SQLException e) {
       throw Engine.toException(e);
     }
@@ -48,7 +53,34 @@ public final class BlockScanFunction {
    * their order only if {@code threadCount} is 1.
    */
   public void runWithFile(RowType rowType, BlockFile file, int threadCount, Runnable statements) {
-    binding = new Binding(rowType, file, threadCount);
+    runWithBinding(new Binding(rowType, file, threadCount, null), statements);
+  }
+
+  /**
+   * Runs {@code statements}, in which the function returns {@code rows}, loaded from {@code file}.
+   */
+  public void runWithSortedRows(
+      RowType rowType, BlockFile file, SortedRows rows, Runnable statements) {
+    runWithBinding(new Binding(rowType, file, 1, rows), statements);
+  }
+
+  /** Passes the value of {@code expressionSql} for each row of {@code file}, in order. */
+  public void evaluateExpression(
+      RowType rowType, BlockFile file, String expressionSql, ResultStream.ChunkConsumer consumer) {
+    runWithFile(
+        rowType,
+        file,
+        1,
+        () -> {
+          try (ResultStream values =
+              new ResultStream(engine, "SELECT " + expressionSql + " " + formatSelect())) {
+            values.readChunks(consumer);
+          }
+        });
+  }
+
+  private void runWithBinding(Binding next, Runnable statements) {
+    binding = next;
     failure = null;
     try {
       statements.run();
@@ -73,7 +105,7 @@ public final class BlockScanFunction {
     }
   }
 
-  private final class Callbacks implements StagewriteTableFunction<RowType, BlockDecoder> {
+  private final class Callbacks implements StagewriteTableFunction<RowType, ChunkFiller> {
     @Override
     public boolean supportsProjection() {
       return true;
@@ -88,7 +120,7 @@ public final class BlockScanFunction {
     }
 
     @Override
-    public BlockDecoder init(DuckDBTableFunctionInitInfo info) {
+    public ChunkFiller init(DuckDBTableFunctionInitInfo info) {
       return recordFailure(
           () -> {
             Binding current = requireNonNull(binding);
@@ -96,26 +128,27 @@ public final class BlockScanFunction {
               throw new IllegalStateException("The query was prepared for other columns");
             }
             info.setMaxThreads(current.threadCount());
-            BlockReader reader =
-                new BlockReader(
-                    current.rowType(),
-                    current.file(),
-                    LongStream.range(0, info.getColumnCount())
-                        .mapToObj(index -> (int) info.getColumnIndex(index))
-                        .toList());
+            List<Integer> projection =
+                LongStream.range(0, info.getColumnCount())
+                    .mapToObj(index -> (int) info.getColumnIndex(index))
+                    .toList();
+            if (current.sortedRows() != null) {
+              return current.sortedRows().startScan(current.rowType(), projection);
+            }
+            BlockReader reader = new BlockReader(current.rowType(), current.file(), projection);
             readers.add(reader);
             return reader.getDecoder(reader);
           });
     }
 
     @Override
-    public BlockDecoder selectThreadState(BlockDecoder decoder, Object threadKey) {
-      return decoder.getReader().getDecoder(threadKey);
+    public ChunkFiller selectThreadState(ChunkFiller filler, Object threadKey) {
+      return filler.selectThreadFiller(threadKey);
     }
 
     @Override
-    public int fillChunk(BlockDecoder decoder, ByteBuffer chunk) {
-      return recordFailure(() -> decoder.fillChunk(chunk));
+    public int fillChunk(ChunkFiller filler, ByteBuffer chunk) {
+      return recordFailure(() -> filler.fillChunk(chunk));
     }
   }
 }

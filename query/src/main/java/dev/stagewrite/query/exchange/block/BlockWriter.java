@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockWriter implements AutoCloseable {
   /** DuckDB's vector size. */
-  static final int MAXIMUM_BLOCK_ROW_COUNT = 2048;
+  public static final int MAXIMUM_BLOCK_ROW_COUNT = 2048;
 
   /** The block's length after this header, and its row count. */
   static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -56,6 +56,7 @@ public final class BlockWriter implements AutoCloseable {
   private final int groupShift;
   private final long[] rowHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private KeyReader keyReader = KeyReader.HASHES;
+  private boolean hasCheckedVectors;
   private int bufferedCount;
   private long rowCount;
   private long decodedBytes;
@@ -109,8 +110,19 @@ public final class BlockWriter implements AutoCloseable {
     keyReader = reader;
   }
 
-  /** Runs {@code query}, and passes the rows whose hash is in {@code keyFilter} to the consumer. */
+  /**
+   * Leaves strings uncompressed unless compression divides their size by more than {@code ratio}.
+   */
+  public void setMinimumCompressionRatio(double ratio) {
+    context.setMinimumCompressionRatio(ratio);
+  }
+
+  /**
+   * Runs {@code query}, and passes the rows whose hash is in {@code keyFilter} to the consumer. The
+   * query may return a column of strings as an ENUM.
+   */
   public void writeRows(ResultStream query, @Nullable KeyFilter keyFilter) {
+    hasCheckedVectors = false;
     query.readChunks((vectors, size) -> appendChunk(vectors, size, keyFilter));
     flushRun();
   }
@@ -141,8 +153,9 @@ public final class BlockWriter implements AutoCloseable {
     if (selectedCount == 0) {
       return;
     }
-    if (rowCount + bufferedCount == 0) {
-      rowType.checkVectors(vectors);
+    if (!hasCheckedVectors) {
+      rowType.prepareBuffers(columns, vectors);
+      hasCheckedVectors = true;
     }
     long sizeBytes = 0;
     for (int index = 0; index < columns.size(); index++) {
@@ -179,6 +192,13 @@ public final class BlockWriter implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns how many of {@code rowCount} rows of {@code sizeBytes} in all go into a block or chunk.
+   */
+  static int chooseBlockRowCount(int rowCount, long sizeBytes) {
+    return (int) Math.min(MAXIMUM_BLOCK_ROW_COUNT, 1 + SLICE_BYTES * rowCount / (sizeBytes + 1));
+  }
+
   private void flushRun() {
     if (bufferedCount == 0) {
       return;
@@ -188,8 +208,7 @@ public final class BlockWriter implements AutoCloseable {
     int[] offsets = new int[partitionCount + 1];
     output.setSize(0);
     long sizeBytes = columns.stream().mapToLong(ColumnBuffer::getSizeBytes).sum();
-    int blockSize =
-        (int) Math.min(MAXIMUM_BLOCK_ROW_COUNT, 1 + SLICE_BYTES * bufferedCount / (sizeBytes + 1));
+    int blockSize = chooseBlockRowCount(bufferedCount, sizeBytes);
     int start = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
       int end = start + rowCounts[partition];

@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** The temporary arrays and compression contexts that the columns of one thread share. */
 final class CodecContext implements AutoCloseable {
   /** Below this size, building an entropy table costs more than it saves. */
-  private static final int MINIMUM_COMPRESSED_BYTES = 512;
+  static final int MINIMUM_COMPRESSED_BYTES = 512;
 
   private final BlockOutput text = new BlockOutput();
   private final List<NativeMemory> stringHeaps = new ArrayList<>();
   private int usedHeapCount;
+  private double minimumCompressionRatio = 1;
   private long[] numbers = new long[0];
   private @Nullable ZstdCompressCtx compressor;
   private @Nullable ZstdDecompressCtx decompressor;
@@ -44,21 +45,36 @@ final class CodecContext implements AutoCloseable {
     usedHeapCount = 0;
   }
 
-  /** Appends the compressed size, which is 0 for uncompressed bytes, and then the bytes. */
-  void writeCompressed(BlockOutput source, BlockOutput output) {
-    int size = source.getSize();
-    int compressedSize = size;
-    if (size >= MINIMUM_COMPRESSED_BYTES) {
-      if (compressor == null) {
-        compressor = new ZstdCompressCtx().setLevel(1);
-      }
-      int bound = Math.toIntExact(Zstd.compressBound(size));
-      byte[] bytes = source.reserveBytes(bound);
-      compressedSize = compressor.compressByteArray(bytes, size, bound, bytes, 0, size);
+  void setMinimumCompressionRatio(double ratio) {
+    minimumCompressionRatio = ratio;
+  }
+
+  static void writeUncompressed(BlockOutput source, BlockOutput output) {
+    output.writeVarint(0);
+    output.writeBytes(source.getBytes(), 0, source.getSize());
+  }
+
+  /**
+   * Appends the compressed size and the frame. If that misses the minimum ratio, it appends 0 and
+   * the original bytes, and returns false.
+   */
+  boolean writeCompressed(BlockOutput source, BlockOutput output) {
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(1);
+      // A table that fits the first-level cache is 5 to 10% faster on blocks, at the same size.
+      compressor.setMinMatch(6).setHashLog(12);
     }
-    boolean isCompressed = compressedSize < size;
-    output.writeVarint(isCompressed ? compressedSize : 0);
-    output.writeBytes(source.getBytes(), isCompressed ? size : 0, Math.min(size, compressedSize));
+    int size = source.getSize();
+    int bound = Math.toIntExact(Zstd.compressBound(size));
+    byte[] bytes = source.reserveBytes(bound);
+    int compressedSize = compressor.compressByteArray(bytes, size, bound, bytes, 0, size);
+    if (minimumCompressionRatio * compressedSize >= size) {
+      writeUncompressed(source, output);
+      return false;
+    }
+    output.writeVarint(compressedSize);
+    output.writeBytes(bytes, size, compressedSize);
+    return true;
   }
 
   /** Appends to {@code target} the {@code size} bytes that {@link #writeCompressed} was given. */

@@ -21,6 +21,9 @@ abstract class ColumnBuffer {
   private long @Nullable [] vectorValidity;
   private int[] selectedRows = new int[0];
 
+  /** For each word of {@link #nullBits}, the NULLs before it; null until rows are selected. */
+  private int @Nullable [] nullRanks;
+
   static long[] ensureCapacity(long[] array, int length) {
     return array.length >= length
         ? array
@@ -96,7 +99,8 @@ abstract class ColumnBuffer {
   }
 
   /**
-   * Adds the value of each row from {@code start} to its element of {@code hashes}, from index 0.
+   * Adds the value of each row of the last append, which began at {@code start}, to its element of
+   * {@code hashes}, from index 0.
    */
   final void hashRows(long[] hashes, int start) {
     hashValues(hashes, start);
@@ -154,6 +158,45 @@ abstract class ColumnBuffer {
   }
 
   /**
+   * Replaces the decoded rows by {@code rowCount} of {@code rows}, from {@code start}, of a
+   * completely decoded buffer of the same layout. Strings are valid until {@code source} is
+   * cleared.
+   */
+  final void selectRows(
+      ColumnBuffer source, int[] rows, int start, int rowCount, CodecContext context) {
+    clear();
+    count = rowCount;
+    nullBits = ensureCapacity(nullBits, (rowCount >>> 6) + 1);
+    if (!source.hasNulls) {
+      selectValues(source, rows, start, rowCount, context);
+      return;
+    }
+    selectedRows = ensureCapacity(selectedRows, rowCount);
+    int[] ranks = source.getNullRanks();
+    int validCount = 0;
+    for (int index = 0; index < rowCount; index++) {
+      int row = rows[start + index];
+      long word = source.nullBits[row >>> 6];
+      long nullBit = (word >>> row) & 1;
+      nullBits[index >>> 6] |= nullBit << index;
+      selectedRows[validCount] = row - ranks[row >>> 6] - Long.bitCount(word & ~(-1L << row));
+      validCount += 1 - (int) nullBit;
+    }
+    hasNulls = validCount < rowCount;
+    selectValues(source, selectedRows, 0, validCount, context);
+  }
+
+  private int[] getNullRanks() {
+    if (nullRanks == null) {
+      nullRanks = new int[(count >>> 6) + 1];
+      for (int word = 1; word < nullRanks.length; word++) {
+        nullRanks[word] = nullRanks[word - 1] + Long.bitCount(nullBits[word - 1]);
+      }
+    }
+    return nullRanks;
+  }
+
+  /**
    * Fills {@code size} rows of {@code vector} with the decoded rows.
    *
    * @param positions the vector's row for each decoded row, in ascending order; its other rows
@@ -192,6 +235,7 @@ abstract class ColumnBuffer {
       Arrays.fill(nullBits, 0);
     }
     hasNulls = false;
+    nullRanks = null;
     count = 0;
     clearValues();
   }
@@ -210,6 +254,9 @@ abstract class ColumnBuffer {
       int[] rows, int start, int rowCount, BlockOutput output, CodecContext context);
 
   abstract void decodeValues(BlockInput input, int valueCount, CodecContext context);
+
+  abstract void selectValues(
+      ColumnBuffer source, int[] indexes, int start, int valueCount, CodecContext context);
 
   /** {@code positions}, unless null, has the vector's row for each decoded value. */
   abstract void fillValues(

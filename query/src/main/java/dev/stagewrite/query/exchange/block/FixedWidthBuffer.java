@@ -10,18 +10,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class FixedWidthBuffer extends ColumnBuffer {
   private final int widthBytes;
+  private final NumberSequence[] appendedWords;
+
+  /** A reader's decoded values, or those of a writer's last append. */
   private final long[][] words;
+
   private long[] vectorWords = new long[0];
   private int decodedCount;
 
   FixedWidthBuffer(int widthBytes) {
     this.widthBytes = widthBytes;
     this.words = new long[widthBytes > Long.BYTES ? 2 : 1][0];
+    this.appendedWords = new NumberSequence[words.length];
+    Arrays.setAll(appendedWords, unused -> new NumberSequence());
   }
 
   @Override
   long getSizeBytes() {
-    return (long) Long.BYTES * words.length * getCount();
+    long sizeBytes = (long) Long.BYTES * words.length * decodedCount;
+    for (NumberSequence sequence : appendedWords) {
+      sizeBytes += sequence.getSizeBytes();
+    }
+    return sizeBytes;
   }
 
   @Override
@@ -54,15 +64,15 @@ final class FixedWidthBuffer extends ColumnBuffer {
 
   @Override
   void appendValues(int[] rows, int rowCount) {
-    int start = getCount();
     int stride = words.length;
     long[] source = vectorWords;
     for (int word = 0; word < stride; word++) {
-      words[word] = ensureCapacity(words[word], start + rowCount);
+      words[word] = ensureCapacity(words[word], rowCount);
       long[] target = words[word];
       for (int index = 0; index < rowCount; index++) {
-        target[start + index] = source[stride * (rows[index] + 1) + word];
+        target[index] = source[stride * (rows[index] + 1) + word];
       }
+      appendedWords[word].appendValues(target, rowCount);
     }
   }
 
@@ -71,7 +81,7 @@ final class FixedWidthBuffer extends ColumnBuffer {
     int count = getCount() - start;
     for (long[] values : words) {
       for (int row = 0; row < count; row++) {
-        hashes[row] = combineHash(hashes[row], values[start + row]);
+        hashes[row] = combineHash(hashes[row], values[row]);
       }
     }
   }
@@ -79,10 +89,8 @@ final class FixedWidthBuffer extends ColumnBuffer {
   @Override
   void encodeValues(int[] rows, int start, int rowCount, BlockOutput output, CodecContext context) {
     long[] numbers = context.reserveNumbers(rowCount);
-    for (long[] values : words) {
-      for (int index = 0; index < rowCount; index++) {
-        numbers[index] = values[rows[start + index]];
-      }
+    for (NumberSequence sequence : appendedWords) {
+      sequence.gatherValues(rows, start, rowCount, numbers);
       output.writeNumbers(numbers, rowCount);
     }
   }
@@ -94,6 +102,20 @@ final class FixedWidthBuffer extends ColumnBuffer {
       input.readNumbers(words[word], decodedCount, valueCount);
     }
     decodedCount += valueCount;
+  }
+
+  @Override
+  void selectValues(
+      ColumnBuffer source, int[] indexes, int start, int valueCount, CodecContext context) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] = ensureCapacity(words[word], valueCount);
+      long[] target = words[word];
+      long[] values = ((FixedWidthBuffer) source).words[word];
+      for (int index = 0; index < valueCount; index++) {
+        target[index] = values[indexes[start + index]];
+      }
+    }
+    decodedCount = valueCount;
   }
 
   @Override
@@ -134,6 +156,9 @@ final class FixedWidthBuffer extends ColumnBuffer {
 
   @Override
   void clearValues() {
+    for (NumberSequence sequence : appendedWords) {
+      sequence.clear();
+    }
     decodedCount = 0;
   }
 }

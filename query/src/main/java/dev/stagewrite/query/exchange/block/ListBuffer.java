@@ -124,6 +124,20 @@ final class ListBuffer extends ColumnBuffer {
   }
 
   @Override
+  void selectValues(
+      ColumnBuffer source, int[] indexes, int start, int valueCount, CodecContext context) {
+    ListBuffer lists = (ListBuffer) source;
+    offsets = ensureCapacity(offsets, valueCount + 1);
+    for (int index = 0; index < valueCount; index++) {
+      int first = lists.offsets[indexes[start + index]];
+      int end = lists.offsets[indexes[start + index] + 1];
+      offsets[index + 1] = selectElements(offsets[index], first, end - first);
+    }
+    decodedCount = valueCount;
+    elements.selectRows(lists.elements, elementRows, 0, offsets[valueCount], context);
+  }
+
+  @Override
   void fillValues(ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
     if (arrayLength > 0) {
       for (int index = 0; positions != null && index < decodedCount; index++) {

@@ -43,11 +43,23 @@ public final class RowType implements AutoCloseable {
     return layouts.stream().map(VectorLayout::createBuffer).toList();
   }
 
-  /** Refuses vectors of other layouts, whose memory the buffers would misread. */
-  void checkVectors(IntFunction<ByteBuffer> vectors) {
+  List<VectorLayout> getLayouts() {
+    return layouts;
+  }
+
+  /**
+   * Tells the buffers of strings which vectors are ENUMs. It refuses any other difference in
+   * layout, since the buffers would misread the memory.
+   */
+  void prepareBuffers(List<ColumnBuffer> buffers, IntFunction<ByteBuffer> vectors) {
     for (int index = 0; index < layouts.size(); index++) {
+      List<byte[]> labels = null;
+      if (buffers.get(index) instanceof StringColumnBuffer strings) {
+        labels = VectorLayout.findEnumLabels(vectors.apply(index));
+        strings.setEnumLabels(labels);
+      }
       VectorLayout layout = VectorLayout.of(vectors.apply(index));
-      if (!layout.equals(layouts.get(index))) {
+      if (labels == null && !layout.equals(layouts.get(index))) {
         throw new IllegalStateException(
             columns.get(index) + " has " + layout + "; expected " + layouts.get(index));
       }

@@ -4,6 +4,7 @@ import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.engine.StringLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Values of variable length, as indexes into a dictionary. A block has a dictionary of its own. */
@@ -19,6 +20,17 @@ final class StringColumnBuffer extends ColumnBuffer {
   /** For each entry, its index in {@link #blockEntries} plus one, or 0. */
   private int[] blockIndexes = new int[0];
 
+  /** Set while the vectors have an ENUM type. */
+  private @Nullable EnumCodes enumCodes;
+
+  /** The words, with pointers, to which the decoded entries refer; null until they are needed. */
+  private long @Nullable [] exportedWords;
+
+  /** Declares the next vectors to be ENUMs with {@code labels}, or strings if that is null. */
+  void setEnumLabels(@Nullable List<byte[]> labels) {
+    enumCodes = labels == null ? null : new EnumCodes(labels);
+  }
+
   @Override
   long getSizeBytes() {
     return (long) Integer.BYTES * getCount() + dictionary.getSizeBytes();
@@ -26,6 +38,9 @@ final class StringColumnBuffer extends ColumnBuffer {
 
   @Override
   long bindValues(ByteBuffer vector, int size) {
+    if (enumCodes != null) {
+      return enumCodes.bindVector(vector, size, this);
+    }
     long sizeBytes = 16L * size;
     // Row -1 reads the leading zeros, which are the empty string.
     vectorWords = ensureCapacity(vectorWords, 2 * size + 2);
@@ -45,7 +60,11 @@ final class StringColumnBuffer extends ColumnBuffer {
   void appendValues(int[] rows, int rowCount) {
     int start = getCount();
     entries = ensureCapacity(entries, start + rowCount);
-    dictionary.addStrings(vectorWords, rows, rowCount, entries, start);
+    if (enumCodes != null) {
+      enumCodes.addStrings(dictionary, rows, rowCount, entries, start);
+    } else {
+      dictionary.addStrings(vectorWords, rows, rowCount, entries, start);
+    }
   }
 
   @Override
@@ -95,10 +114,29 @@ final class StringColumnBuffer extends ColumnBuffer {
   }
 
   @Override
+  void selectValues(
+      ColumnBuffer source, int[] indexes, int start, int valueCount, CodecContext context) {
+    StringColumnBuffer strings = (StringColumnBuffer) source;
+    entries = ensureCapacity(entries, valueCount);
+    for (int index = 0; index < valueCount; index++) {
+      entries[index] = strings.entries[indexes[start + index]];
+    }
+    decodedCount = valueCount;
+    exportedWords = strings.exportWords(context);
+  }
+
+  private long[] exportWords(CodecContext context) {
+    if (exportedWords == null) {
+      dictionary.exportHeap(context);
+      exportedWords = dictionary.getWords();
+    }
+    return exportedWords;
+  }
+
+  @Override
   void fillValues(ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
     ByteBuffer data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, 16L * size);
-    dictionary.exportHeap(context);
-    long[] source = dictionary.getWords();
+    long[] source = exportWords(context);
     long[] target = context.reserveNumbers(2 * size);
     if (positions != null) {
       Arrays.fill(target, 0, 2 * size, 0);
@@ -114,6 +152,10 @@ final class StringColumnBuffer extends ColumnBuffer {
   @Override
   void clearValues() {
     dictionary.clear();
+    if (enumCodes != null) {
+      enumCodes.clearEntries();
+    }
+    exportedWords = null;
     decodedCount = 0;
   }
 }

@@ -12,6 +12,10 @@ import java.util.Arrays;
  */
 final class StringDictionary {
   private static final int MAXIMUM_DISTINCT_COUNT = 2048;
+
+  /** After text that did not compress enough, this many times its size is not even tried. */
+  private static final int SKIPPED_COMPRESSION_FACTOR = 32;
+
   private static final int SLOT_BITS = 13;
   private static final int SLOT_COUNT = 1 << SLOT_BITS;
 
@@ -23,6 +27,9 @@ final class StringDictionary {
   private final short[] slots = new short[SLOT_COUNT];
 
   private int count;
+
+  /** The text that is stored as it is before compression is tried again. */
+  private long uncompressedBytes;
 
   int getCount() {
     return count;
@@ -54,6 +61,21 @@ final class StringDictionary {
           (int) first <= MAXIMUM_INLINE_BYTES
               ? addInline(first, second)
               : addExternal(first, second);
+    }
+  }
+
+  /** Returns the entry of {@code value}. */
+  int addString(byte[] value) {
+    byte[] prefix = Arrays.copyOf(value, MAXIMUM_INLINE_BYTES);
+    long first = value.length | ((long) BlockOutput.LONGS.get(prefix, 0) << 32);
+    try (NativeMemory memory = new NativeMemory()) {
+      long second =
+          value.length <= MAXIMUM_INLINE_BYTES
+              ? (long) BlockOutput.LONGS.get(prefix, Integer.BYTES)
+              : memory.storeBytes(value, value.length);
+      int[] entries = new int[1];
+      addStrings(new long[] {0, 0, first, second}, new int[1], 1, entries, 0);
+      return entries[0];
     }
   }
 
@@ -150,7 +172,13 @@ final class StringDictionary {
     text.setSize(position);
     output.writeVarint(entryCount);
     output.writeNumbers(lengths, entryCount);
-    context.writeCompressed(text, output);
+    if (uncompressedBytes >= position || position < CodecContext.MINIMUM_COMPRESSED_BYTES) {
+      uncompressedBytes -= position;
+      CodecContext.writeUncompressed(text, output);
+    } else {
+      uncompressedBytes =
+          context.writeCompressed(text, output) ? 0 : (long) SKIPPED_COMPRESSION_FACTOR * position;
+    }
   }
 
   /** Copies whole words, so it may overwrite the padding after the string. */
@@ -162,7 +190,9 @@ final class StringDictionary {
       return;
     }
     byte[] source = heap.getBytes();
-    for (long offset = 0; offset < length; offset += Long.BYTES) {
+    // A fixed length for most strings, because the exit of a variable loop is often mispredicted.
+    System.arraycopy(source, (int) second, target, position, BlockOutput.PADDING_BYTES);
+    for (long offset = BlockOutput.PADDING_BYTES; offset < length; offset += Long.BYTES) {
       BlockOutput.LONGS.set(
           target,
           position + (int) offset,
@@ -199,7 +229,7 @@ final class StringDictionary {
   }
 
   /** Shifts twice, because one shift by 64 bits would change nothing. */
-  private static long createByteMask(int byteCount) {
+  static long createByteMask(int byteCount) {
     return ~((-1L << (4 * byteCount)) << (4 * byteCount));
   }
 

@@ -52,6 +52,15 @@ final class StructBuffer extends ColumnBuffer {
   }
 
   @Override
+  void selectValues(
+      ColumnBuffer source, int[] indexes, int start, int valueCount, CodecContext context) {
+    for (int index = 0; index < fields.size(); index++) {
+      ColumnBuffer sourceField = ((StructBuffer) source).fields.get(index);
+      fields.get(index).selectRows(sourceField, indexes, start, valueCount, context);
+    }
+  }
+
+  @Override
   void fillValues(ByteBuffer vector, int size, int @Nullable [] positions, CodecContext context) {
     for (int index = 0; index < fields.size(); index++) {
       fields.get(index).fillVector(getField(vector, index), size, positions, context);

@@ -3,10 +3,12 @@ package dev.stagewrite.query.exchange.block;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.EnumLayout;
 import dev.stagewrite.query.engine.NativeFunction;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How DuckDB stores the values of a type in a vector.
@@ -42,9 +44,25 @@ record VectorLayout(Kind kind, int size, List<VectorLayout> children) {
     }
   }
 
+  /** Returns the labels of an ENUM vector, and null for any other. */
+  static @Nullable List<byte[]> findEnumLabels(ByteBuffer vector) {
+    ByteBuffer type = NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector);
+    try {
+      return getTypeName(type, NativeFunction.GET_TYPE_ID).equals("ENUM")
+          ? EnumLayout.readLabels(type)
+          : null;
+    } finally {
+      NativeFunction.DESTROY_LOGICAL_TYPE.call(type);
+    }
+  }
+
+  private static String getTypeName(ByteBuffer type, NativeFunction typeIdFunction) {
+    return TYPE_NAMES.get((Integer) requireNonNull(typeIdFunction.call(type)));
+  }
+
   private static VectorLayout of(
       ByteBuffer vector, ByteBuffer type, NativeFunction typeIdFunction) {
-    String name = TYPE_NAMES.get((Integer) requireNonNull(typeIdFunction.call(type)));
+    String name = getTypeName(type, typeIdFunction);
     return switch (name) {
       case "BOOLEAN", "TINYINT", "UTINYINT" -> ofWidth(1);
       case "SMALLINT", "USMALLINT" -> ofWidth(2);
