@@ -72,13 +72,16 @@ final class NightlyData {
           Files.write(
               directory.resolve(index + ".parquet"), environment.store().readObject(source)));
     }
-    return "WITH events AS (FROM read_parquet("
-        + Sql.quoteList(paths)
-        + ")) FROM ("
-        + SqlResources.readSql("workload/nightly/deduplicate_events")
-        + ") WHERE ingest_date = DATE '2027-01-01' + "
-        + day
-        + " ORDER BY ingested_at, event_id";
+    // Equal to this day of deduplicate_events, which would sort every column of all these days.
+    return """
+    WITH day_events AS NOT MATERIALIZED (FROM read_parquet(%s))
+    FROM day_events ANTI JOIN (
+      SELECT event_id, ingested_at FROM read_parquet(%s) SEMI JOIN day_events USING (event_id)
+      QUALIFY row_number() OVER (PARTITION BY event_id ORDER BY revision DESC, ingested_at DESC) > 1
+    ) USING (event_id, ingested_at)
+    ORDER BY ingested_at, event_id
+    """
+        .formatted(Sql.quoteLiteral(paths.get(0)), Sql.quoteList(paths));
   }
 
   /** Another thread or machine may still be generating the object. */
