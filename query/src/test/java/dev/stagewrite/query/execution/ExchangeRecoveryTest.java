@@ -3,6 +3,7 @@ package dev.stagewrite.query.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
@@ -11,12 +12,14 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.query.exchange.ExchangeLostException;
 import dev.stagewrite.query.exchange.ExchangeOutput;
+import dev.stagewrite.query.exchange.StageCopies;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +112,37 @@ class ExchangeRecoveryTest {
     fixture.getStore().deleteObjects(listObjects(job, 1));
 
     fixture.finishAndCompare(job);
+  }
+
+  @Test
+  void readsReplacementsWhoseRowOrderChangesTheirSize() {
+    fixture = new GraphFixture(directory);
+    int rows =
+        fixture.addStage(
+            "SELECT range AS k, repeat(md5((range // 9)::VARCHAR), range % 7) AS v FROM a ORDER BY random()",
+            List.of("k"),
+            Reproducibility.SAME_ROWS,
+            StageHints.NONE,
+            fixture.addInput("a", "FROM range(24000)", 8));
+    fixture.addStage("FROM x", List.of(), new ExchangeSource("x", rows, ReadMode.PARTITIONED));
+    Job job = fixture.openJob(new SizingSettings(3, 0L, 0), true);
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      JobRunner.runBatches(runner, JobRunner.resolveBatches(job, rows));
+    }
+    fixture.getStore().deleteObjects(listObjects(job, rows).subList(1, 7));
+
+    fixture.finishAndCompare(job);
+
+    assertThat(StageCopies.readCopies(job, rows, new BitSet()).replacements())
+        .hasSize(6)
+        .noneMatch(Replacement::hasRecordedSegments);
+    assertThat(StageCopies.readCopies(job, rows, new BitSet()).recordedLocations().values())
+        .hasSameElementsAs(listObjects(job, rows));
+    assertThat(
+            StageCopies.readCopies(job, rows, BitSet.valueOf(new long[] {1}))
+                .recordedLocations()
+                .values())
+        .hasSameElementsAs(listObjects(job, rows).subList(1, 8));
   }
 
   @Test
