@@ -23,6 +23,7 @@ import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.predicate.InputFilter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,6 +130,17 @@ final class SourceFetcher implements AutoCloseable {
 
   private BatchSource fetchExchange(
       ExchangeSource source, BatchDescription batch, Runnable checkCancellation) {
+    if (source.mode() == ReadMode.BY_SPLIT) {
+      // The plan has the partitions, but only the producer's stage record has its batch count.
+      Map<String, ExchangeRange> ranges = new HashMap<>(batch.ranges());
+      ranges.computeIfPresent(
+          source.viewName(),
+          (view, range) -> range.withProducerCount(stages.readBatchCount(source.producerStage())));
+      return fetchExchange(
+          new ExchangeSource(source.viewName(), source.producerStage(), ReadMode.PARTITIONED),
+          new BatchDescription(batch.splits(), ranges),
+          checkCancellation);
+    }
     ExchangeSink sink = stages.readSink(source);
     ExchangeRange range =
         source.mode() == ReadMode.WHOLE

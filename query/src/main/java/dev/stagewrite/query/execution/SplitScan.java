@@ -65,6 +65,14 @@ final class SplitScan implements BatchSource {
 
   @Override
   public void runWithView(BatchQuery query, Runnable statements) {
+    Integer splitId = split.splitId();
+    if (splitId != null) {
+      query
+          .getEngine()
+          .getEngine()
+          .execute("SET VARIABLE " + BatchInput.SPLIT_ID_VARIABLE + " = " + splitId);
+      query.addSignature(splitId);
+    }
     ScanRequest scan = scanRequest;
     if (scan == null) {
       addView(query, files.getSelectSql());

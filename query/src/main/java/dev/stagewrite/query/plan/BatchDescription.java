@@ -45,7 +45,7 @@ public record BatchDescription(
     splits.values().forEach(split -> names.add(split.describeInput()));
     for (ExchangeSource source : stage.listExchanges()) {
       ExchangeRange range = ranges.get(source.viewName());
-      if (range != null) {
+      if (range != null && source.mode() != ReadMode.BY_SPLIT) {
         names.add(
             source.mode() == ReadMode.PARTITIONED
                 ? "exchange partitions %s-%s of %s from query stage %s"

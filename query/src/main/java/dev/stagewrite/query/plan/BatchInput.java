@@ -8,8 +8,19 @@ import org.jspecify.annotations.Nullable;
  * The part of a SPLIT scan that one batch reads.
  *
  * @param keyRange the keys that belong to the batch, if its files also hold keys of other batches
+ * @param splitId identifies these files in all stages that read them, if one stage refers to the
+ *     rows of another by position
  */
-public record BatchInput(List<InputFile> files, @Nullable KeyRange keyRange) {
+public record BatchInput(
+    List<InputFile> files, @Nullable KeyRange keyRange, @Nullable Integer splitId) {
+  /** The SQL variable that holds the {@code splitId} of the running batch. */
+  public static final String SPLIT_ID_VARIABLE = "split_id";
+
+  /** Creates a split without an id. */
+  public BatchInput(List<InputFile> files, @Nullable KeyRange keyRange) {
+    this(files, keyRange, null);
+  }
+
   /** Returns a batch of all rows of {@code files}. */
   public static BatchInput of(List<InputFile> files) {
     return new BatchInput(files, null);

@@ -15,6 +15,11 @@ public record ExchangeRange(
     return new ExchangeRange(0, producerCount, 0, 1, 1, 0);
   }
 
+  /** Returns the same parts of the first {@code producerCount} batches. */
+  public ExchangeRange withProducerCount(int producerCount) {
+    return new ExchangeRange(0, producerCount, firstPart, endPart, partCount, sizeBytes);
+  }
+
   /**
    * Returns whether the parts consist of whole partitions, of which there are {@code
    * partitionCount}.

@@ -7,5 +7,10 @@ public enum ReadMode {
   /** Each row goes to one batch, and the batches in index order see the rows in source order. */
   SPLIT,
   /** Rows with equal keys, of all PARTITIONED sources of the stage, meet in one batch. */
-  PARTITIONED
+  PARTITIONED,
+  /**
+   * The key of the rows is a {@link BatchInput#splitId}. A batch that reads that split of a scan
+   * sees them, and possibly others.
+   */
+  BY_SPLIT
 }

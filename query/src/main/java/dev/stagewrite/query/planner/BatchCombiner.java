@@ -94,9 +94,13 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
     return combined;
   }
 
-  /** The files of merged key ranges are no longer in input order. */
+  /**
+   * The files of merged key ranges are no longer in input order, and the rows of merged splits have
+   * other positions.
+   */
   private boolean canCombine(BatchDescription first, BatchDescription second) {
     return first.splits().keySet().equals(second.splits().keySet())
+        && first.splits().values().stream().allMatch(split -> split.splitId() == null)
         && !(stage.isOrderSensitive()
             && first.splits().values().stream().anyMatch(split -> split.keyRange() != null));
   }

@@ -44,6 +44,13 @@ final class Determinism {
     return root.streamOperators().allMatch(Determinism::isRowLocal);
   }
 
+  /** As {@link #repeatsOrder}, but the operators may number the rows of their batch. */
+  static boolean repeatsOrderOnOneThread(Operator root) {
+    return root.streamOperators()
+        .allMatch(
+            operator -> isRowLocal(operator) || DeduplicationPlanner.isRowNumbering(operator));
+  }
+
   /** Returns whether equal sources give the same rows, in any order. */
   static boolean repeatsRows(Operator root) {
     return root.streamOperators().allMatch(Determinism::makesNoChoice);

@@ -285,9 +285,16 @@ final class ExchangePlanner {
 
   /** Returns whether each batch should reduce its rows by {@code keys} before an exchange. */
   boolean isReductionUseful(Subplan subplan, List<String> keys) {
-    return subplan.estimate().getLocalGroupFraction(keys, countBatches(subplan))
-            <= USEFUL_REDUCTION_FRACTION
+    return isReductionLarge(subplan, keys)
         || countBatches(subplan) > ESTIMATED_ROUND_COUNT * settings.sizing().slotCount();
+  }
+
+  /**
+   * Returns whether the estimates let a batch of {@code subplan} have few distinct {@code keys}.
+   */
+  boolean isReductionLarge(Subplan subplan, List<String> keys) {
+    return subplan.estimate().getLocalGroupFraction(keys, countBatches(subplan))
+        <= USEFUL_REDUCTION_FRACTION;
   }
 
   /**

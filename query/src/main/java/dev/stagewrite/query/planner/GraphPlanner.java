@@ -42,10 +42,11 @@ final class GraphPlanner {
   }
 
   /**
-   * Returns the graph. Unless {@code isAdaptive}, it has at most one barrier where that is
+   * Returns the graph. Unless the job is adaptive, it has at most one barrier where that is
    * possible.
    */
-  PlannedGraph planGraph(boolean isAdaptive, FileLayout layout) {
+  PlannedGraph planGraph(FileLayout layout) {
+    boolean isAdaptive = settings.isAdaptive();
     String sql = context.statement().sql();
 
     List<Column> columns = context.engine().describeQuery(sql);
@@ -157,6 +158,7 @@ final class GraphPlanner {
                     new PlannerSettings(
                         settings.sizing(),
                         settings.singleBatchLimitBytes(),
+                        /* isAdaptive= */ false,
                         splitInput.name(),
                         key)))
         .filter(subplan -> countBarriers(subplan) <= 1)

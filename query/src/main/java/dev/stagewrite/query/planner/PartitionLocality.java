@@ -69,7 +69,7 @@ final class PartitionLocality {
       StagePlan stage, List<BatchDescription> batches, List<StagePlan> earlierStages) {
     return layout.spec().isUnpartitioned()
         || stage.sources().stream()
-            .filter(source -> source.mode() != ReadMode.WHOLE)
+            .filter(source -> source.mode() != ReadMode.WHOLE && source.mode() != ReadMode.BY_SPLIT)
             .allMatch(
                 source ->
                     traceColumns(sourceColumns, source.viewName())

@@ -272,8 +272,8 @@ public final class QueryPlanner {
     boolean isAdaptive = Objects.requireNonNullElse(request.isAdaptive(), true);
     PlannerSettings settings =
         new PlannerSettings(
-            createSizing(request), singleBatchLimitBytes, request.splitInput(), null);
-    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(isAdaptive, layout);
+            createSizing(request), singleBatchLimitBytes, isAdaptive, request.splitInput(), null);
+    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(layout);
 
     QueryPlan plan =
         new QueryPlan(

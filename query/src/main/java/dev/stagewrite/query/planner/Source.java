@@ -41,6 +41,10 @@ sealed interface Source {
       return new InputScan(viewName, newMode, source, input, columns, estimate, null);
     }
 
+    InputScan withColumns(Set<String> newColumns) {
+      return new InputScan(viewName, mode, source, input, newColumns, estimate, division);
+    }
+
     InputScan withDivision(KeyDivision newDivision) {
       return new InputScan(viewName, mode, source, input, columns, estimate, newDivision);
     }

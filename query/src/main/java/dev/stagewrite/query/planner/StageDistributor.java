@@ -64,7 +64,12 @@ final class StageDistributor {
     this.settings = settings;
     this.exchanges = new ExchangePlanner(factory, context.divider(), settings);
     this.aggregates = new AggregatePlanner(factory, exchanges);
-    this.windows = new WindowPlanner(factory, exchanges, this::planOperator);
+    this.windows =
+        new WindowPlanner(
+            factory,
+            exchanges,
+            new DeduplicationPlanner(context, exchanges, settings),
+            this::planOperator);
     this.joins = new JoinPlanner(factory, exchanges, aggregates, settings);
     this.allOperators = SharedReference.listAllOperators(root);
   }

@@ -94,7 +94,7 @@ final class StageGraphBuilder {
                     .anyMatch(option -> option.probeView().equals(source.viewName()))));
     for (Source source : sources) {
       if (source instanceof Source.StageResult result) {
-        if (result.mode() == ReadMode.PARTITIONED) {
+        if (result.mode() == ReadMode.PARTITIONED || result.mode() == ReadMode.BY_SPLIT) {
           partitionedStages.add(result.producer());
         }
         if (!producers.contains(result.producer())) {
@@ -267,7 +267,7 @@ final class StageGraphBuilder {
   }
 
   private Reproducibility findReproducibility(Operator root, StageSink sink) {
-    if (Determinism.repeatsOrder(root)) {
+    if (Determinism.repeatsOrderOnOneThread(root)) {
       return Reproducibility.SAME_ORDER;
     }
     boolean isExactAggregate =

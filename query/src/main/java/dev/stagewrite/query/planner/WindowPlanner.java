@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -15,7 +14,6 @@ import dev.stagewrite.query.relation.Join;
 import dev.stagewrite.query.relation.JoinKey;
 import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.Operator;
-import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.SharedQuery;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
@@ -39,21 +37,19 @@ final class WindowPlanner {
   /** A partition with more rows takes one batch far longer than a join with its aggregates does. */
   private static final double LARGE_PARTITION_ROW_COUNT = 20_000_000;
 
-  /**
-   * If whole rows are this much wider than their keys, a second scan costs less than sorting them.
-   */
-  private static final double WIDE_ROW_FACTOR = 1.5;
-
   private final ExpressionFactory factory;
   private final ExchangePlanner exchanges;
+  private final DeduplicationPlanner deduplications;
   private final Function<Operator, Subplan> distributor;
 
   WindowPlanner(
       ExpressionFactory factory,
       ExchangePlanner exchanges,
+      DeduplicationPlanner deduplications,
       Function<Operator, Subplan> distributor) {
     this.factory = factory;
     this.exchanges = exchanges;
+    this.deduplications = deduplications;
     this.distributor = distributor;
   }
 
@@ -63,9 +59,13 @@ final class WindowPlanner {
   Subplan planWindow(Window window, Subplan input, List<JsonNode> conditions) {
     List<String> keys = window.keys();
     OptionalLong rankLimit = findRankLimit(window, conditions);
+    boolean isDeduplication = rankLimit.equals(OptionalLong.of(1)) && window.inputOrder().isEmpty();
     Optional<Subplan> grouped = exchanges.findGrouped(input, keys, true);
     if (grouped.isPresent()) {
-      return addWindow(window, grouped.get(), rankLimit);
+      return addWindow(window, grouped.get(), isDeduplication);
+    }
+    if (isDeduplication && deduplications.isKeyExchangeCheaper(window, input)) {
+      return deduplications.planKeyExchange(window, input);
     }
     if (rankLimit.isPresent() && exchanges.isReductionUseful(input, keys)) {
       Expression rank = Expression.ofColumn(window.calls().keySet().iterator().next());
@@ -99,7 +99,7 @@ final class WindowPlanner {
               factory, window, input.estimate().rowCount(), exchanges.countBatches(input)));
     }
     return addWindow(
-        window, exchanges.groupRows(input, keys, "a window without PARTITION BY"), rankLimit);
+        window, exchanges.groupRows(input, keys, "a window without PARTITION BY"), isDeduplication);
   }
 
   private boolean needsRanges(Window window, Subplan input) {
@@ -112,48 +112,10 @@ final class WindowPlanner {
                         || Window.isPartitionAggregate(call.getTree()));
   }
 
-  private Subplan addWindow(Window window, Subplan grouped, OptionalLong rankLimit) {
-    Estimate estimate = grouped.estimate();
-    boolean isWide =
-        estimate.getHashedRowBytes(grouped.root().listColumns())
-            > WIDE_ROW_FACTOR
-                * estimate.getHashedRowBytes(Expression.listColumns(window.listExpressions()));
-    return rankLimit.equals(OptionalLong.of(1))
-            && isWide
-            && window.inputOrder().isEmpty()
-            && Determinism.repeatsOrder(grouped.root())
-        ? grouped.withRoot(keepFirstRanks(window, grouped))
+  private Subplan addWindow(Window window, Subplan grouped, boolean isDeduplication) {
+    return isDeduplication
+        ? deduplications.planInBatch(window, grouped)
         : grouped.addOperator(window);
-  }
-
-  /**
-   * Ranks only the key columns and the row numbers, and then selects rows by number in a second
-   * scan. The other columns are never sorted or held in memory (journal/deduplication.md).
-   */
-  private Operator keepFirstRanks(Window window, Subplan grouped) {
-    String rank = window.calls().keySet().iterator().next();
-    JoinKey numbers = new JoinKey(factory.createColumn(), JoinKey.EQUAL, factory.createColumn());
-    boolean keepsMostRows =
-        2 * grouped.estimate().countGroups(window.keys()) > grouped.estimate().rowCount();
-    Operator ranked =
-        new Filter(
-            window.mapInputs(unused -> numberRows(grouped.root(), numbers.rightColumn())),
-            List.of(Expression.of(keepsMostRows ? "%s > 1" : "%s = 1", Expression.ofColumn(rank))));
-    Join join =
-        new Join(
-            keepsMostRows ? JoinType.ANTI : JoinType.SEMI,
-            false,
-            numberRows(grouped.root(), numbers.leftColumn()),
-            Project.keepColumns(ranked, List.of(numbers.rightColumn())),
-            List.of(numbers),
-            List.of(),
-            null);
-    return Project.addColumns(join, Map.of(rank, Expression.of("CAST(1 AS BIGINT)")));
-  }
-
-  private static Operator numberRows(Operator rows, String column) {
-    return new Window(
-        rows, List.of(), Map.of(column, Expression.of("row_number() OVER ()")), List.of());
   }
 
   /**

@@ -1,0 +1,298 @@
+package dev.stagewrite.query.planner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.estimate.Estimate;
+import dev.stagewrite.query.exchange.ExchangeWriter;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.ExchangeRange;
+import dev.stagewrite.query.plan.ExchangeSink;
+import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.relation.ColumnPruner;
+import dev.stagewrite.query.relation.Expression;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.JoinKey;
+import dev.stagewrite.query.relation.JoinType;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Plans a window of which only rank 1 is kept. It ranks only the keys and positions of wide rows,
+ * and selects rows by position in a second scan, so the other columns are never sorted or exchanged
+ * (journal/deduplication.md).
+ */
+final class DeduplicationPlanner {
+  /**
+   * If whole rows are this much wider than their keys, a second scan costs less than sorting them.
+   */
+  private static final double WIDE_ROW_FACTOR = 1.5;
+
+  /** The stored size of a row's split id and number in an exchange. */
+  private static final double POSITION_BYTES = 2;
+
+  /** Each of this many parts of the hash range lies in one exchange partition, or rarely in two. */
+  private static final int HASH_PART_BITS = 30;
+
+  private static final Expression ROW_NUMBER = Expression.of("row_number() OVER ()");
+  private static final Expression SPLIT_ID =
+      Expression.of("CAST(getvariable('" + BatchInput.SPLIT_ID_VARIABLE + "') AS INTEGER)");
+  private static final Expression FIRST_RANK = Expression.of("CAST(1 AS BIGINT)");
+
+  private final PlanningContext context;
+  private final ExpressionFactory factory;
+  private final ExchangePlanner exchanges;
+  private final PlannerSettings settings;
+
+  DeduplicationPlanner(
+      PlanningContext context, ExchangePlanner exchanges, PlannerSettings settings) {
+    this.context = context;
+    this.factory = context.factory();
+    this.exchanges = exchanges;
+    this.settings = settings;
+  }
+
+  /** Returns the rows of rank 1, or all rows, of a subplan that keeps each key in one batch. */
+  Subplan planInBatch(Window window, Subplan grouped) {
+    Estimate estimate = grouped.estimate();
+    boolean isWide =
+        estimate.getHashedRowBytes(grouped.root().listColumns())
+            > WIDE_ROW_FACTOR * estimate.getHashedRowBytes(listRankedColumns(window));
+    if (!isWide || !Determinism.repeatsOrder(grouped.root())) {
+      return grouped.addOperator(window);
+    }
+    String number = factory.createColumn();
+    boolean keepsMostRows = keepsMostRows(window, grouped);
+    Operator ranked =
+        new Filter(
+            window.mapInputs(unused -> numberRows(grouped.root(), number)),
+            List.of(
+                Expression.of(
+                    keepsMostRows ? "%s > 1" : "%s = 1",
+                    Expression.ofColumn(getRankColumn(window)))));
+    return grouped.withRoot(selectByNumber(window, grouped.root(), ranked, number, keepsMostRows));
+  }
+
+  /**
+   * Returns whether {@code input} can be read twice, and reading its keys again moves fewer bytes
+   * than exchanging its other columns.
+   */
+  boolean isKeyExchangeCheaper(Window window, Subplan input) {
+    if (!settings.isAdaptive()
+        || window.keys().isEmpty()
+        || !Determinism.repeatsOrder(input.root())
+        || !input.sources().stream()
+            .allMatch(
+                source ->
+                    source instanceof Source.InputScan scan
+                        && scan.mode() == ReadMode.SPLIT
+                        && scan.division() == null)
+        || exchanges.isReductionLarge(input, window.keys())) {
+      return false;
+    }
+    Subplan keys = pruneColumns(input, listRankedColumns(window));
+    return keys.estimateInputBytes() + POSITION_BYTES * input.estimate().rowCount()
+        < input.estimateOutputBytes() - keys.estimateOutputBytes();
+  }
+
+  /**
+   * Returns the rows of rank 1, from three stages. The first exchanges the keys with their
+   * positions. The second ranks them, which decides ties once, and sends each position to its
+   * split. The third reads the same splits as the first.
+   */
+  Subplan planKeyExchange(Window window, Subplan input) {
+    String splitId = factory.createColumn();
+    String number = factory.createColumn();
+    List<BatchDescription> splits = listSplits(input);
+    Subplan keys = assignBatches(pruneColumns(input, listRankedColumns(window)), splits);
+    keys = keys.addOperator(numberRows(keys.root(), number));
+    keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
+
+    String isFirst = factory.createColumn();
+    Subplan ranked = markFirstRanks(window, keys, number, isFirst);
+    boolean keepsMostRows = keepsMostRows(window, input);
+    Subplan positions =
+        exchanges.exchangeRows(
+            filterRows(
+                    ranked,
+                    Expression.of(keepsMostRows ? "(NOT %s)" : "%s", Expression.ofColumn(isFirst)))
+                .selectColumns(List.of(splitId, number), Map.of()),
+            ReadMode.BY_SPLIT,
+            List.of(splitId));
+    Subplan ownPositions =
+        filterRows(positions, Expression.of("%s = %s", Expression.ofColumn(splitId), SPLIT_ID));
+
+    Subplan rows = assignBatches(input, addRanges(splits, positions.sources().get(0).viewName()));
+    List<Source> sources = new ArrayList<>(rows.sources());
+    sources.addAll(positions.sources());
+    return new Subplan(
+        selectByNumber(window, rows.root(), ownPositions.root(), number, keepsMostRows),
+        sources,
+        Map.of(),
+        input.estimate(),
+        List.of());
+  }
+
+  /** Exchanges {@code keys}, and adds the column {@code isFirst}: whether the row has rank 1. */
+  private Subplan markFirstRanks(Window window, Subplan keys, String number, String isFirst) {
+    Expression rank = Expression.ofColumn(getRankColumn(window));
+    List<String> columns = keys.root().listColumns();
+    if (!exchanges.isReductionUseful(keys, window.keys())) {
+      return exchanges
+          .partitionRows(keys, window.keys())
+          .addOperator(window)
+          .selectColumns(columns, Map.of(isFirst, Expression.of("(%s = 1)", rank)));
+    }
+    // A row that is outranked in its own split gets a salt above 0, which spreads a frequent key.
+    String salt = factory.createColumn();
+    Subplan salted =
+        keys.addOperator(window)
+            .selectColumns(
+                columns,
+                Map.of(
+                    salt,
+                    Expression.of(
+                        "CASE WHEN %s > 1 THEN %s ELSE 0 END", rank, Expression.ofColumn(number))));
+    List<String> saltedKeys = Operator.mergeColumns(window.keys(), List.of(salt));
+    Subplan exchanged =
+        exchanges.exchangeReducedRows(
+            keys,
+            salted,
+            saltedKeys,
+            new Project(keys.root(), columns, Map.of(salt, Expression.of("CAST(0 AS BIGINT)"))));
+    JsonNode call = window.listExpressions().iterator().next().getTree().deepCopy();
+    call.withArrayProperty("partitions").add(Expression.ofColumn(salt).getTree());
+    return exchanged
+        .addOperator(
+            new Window(
+                exchanged.root(),
+                saltedKeys,
+                Map.of(getRankColumn(window), factory.createExpression(call)),
+                List.of()))
+        .selectColumns(
+            columns,
+            Map.of(isFirst, Expression.of("(%s = 1 AND %s = 0)", rank, Expression.ofColumn(salt))));
+  }
+
+  /** Returns one batch for each split, whose id is its index. */
+  private List<BatchDescription> listSplits(Subplan input) {
+    List<BatchDescription> splits = new ArrayList<>();
+    for (Source source : input.sources()) {
+      for (List<InputFile> files :
+          context
+              .divider()
+              .splitFiles(((Source.InputScan) source).input().files(), /* feedsExchange= */ true)) {
+        splits.add(
+            BatchDescription.of(source.viewName(), new BatchInput(files, null, splits.size())));
+      }
+    }
+    return splits;
+  }
+
+  /** Gives each of {@code splits} the part of the exchange {@code viewName} that holds its id. */
+  private List<BatchDescription> addRanges(List<BatchDescription> splits, String viewName) {
+    List<Integer> parts =
+        context
+            .engine()
+            .query(
+                "SELECT (%s >> %s)::INTEGER FROM (SELECT range::INTEGER AS id FROM range(%s)) ORDER BY id"
+                    .formatted(
+                        ExchangeWriter.formatHash(new ExchangeSink(List.of(), List.of("id"))),
+                        Long.SIZE - HASH_PART_BITS,
+                        splits.size()),
+                row -> row.getInt(1));
+    return IntStream.range(0, splits.size())
+        .mapToObj(
+            id ->
+                new BatchDescription(
+                    splits.get(id).splits(),
+                    Map.of(
+                        viewName,
+                        new ExchangeRange(
+                            0, 0, parts.get(id), parts.get(id) + 1, 1 << HASH_PART_BITS, 0))))
+        .toList();
+  }
+
+  private static Subplan assignBatches(Subplan scans, List<BatchDescription> batches) {
+    Map<String, String> keyColumns = new HashMap<>();
+    scans.sources().forEach(source -> keyColumns.put(source.viewName(), "its files"));
+    KeyDivision division = new KeyDivision(keyColumns, "fixed splits", batches);
+    return scans.fixDivision(source -> ((Source.InputScan) source).withDivision(division));
+  }
+
+  /** Returns a subplan of only {@code columns}, whose scans fetch only what those need. */
+  private static Subplan pruneColumns(Subplan scans, Set<String> columns) {
+    Operator root = ColumnPruner.pruneColumns(scans.root(), columns);
+    return scans
+        .withRoot(root)
+        .fixDivision(
+            source -> {
+              Set<String> names = new TreeSet<>();
+              root.streamOperators()
+                  .forEach(
+                      operator -> {
+                        if (operator instanceof Scan scan
+                            && scan.sourceName().equals(source.viewName())) {
+                          names.addAll(scan.sourceColumns().values());
+                        }
+                      });
+              return ((Source.InputScan) source).withColumns(names);
+            });
+  }
+
+  private static Subplan filterRows(Subplan rows, Expression condition) {
+    return rows.addOperator(new Filter(rows.root(), List.of(condition)));
+  }
+
+  /**
+   * Returns the {@code rows} whose number is in {@code numbered}, or with {@code isAntiJoin} is
+   * not.
+   */
+  private Operator selectByNumber(
+      Window window, Operator rows, Operator numbered, String numberColumn, boolean isAntiJoin) {
+    JoinKey numbers = new JoinKey(factory.createColumn(), JoinKey.EQUAL, numberColumn);
+    Join join =
+        new Join(
+            isAntiJoin ? JoinType.ANTI : JoinType.SEMI,
+            false,
+            numberRows(rows, numbers.leftColumn()),
+            Project.keepColumns(numbered, List.of(numberColumn)),
+            List.of(numbers),
+            List.of(),
+            null);
+    return new Project(join, rows.listColumns(), Map.of(getRankColumn(window), FIRST_RANK));
+  }
+
+  private static boolean keepsMostRows(Window window, Subplan input) {
+    return 2 * input.estimate().countGroups(window.keys()) > input.estimate().rowCount();
+  }
+
+  private static String getRankColumn(Window window) {
+    return window.calls().keySet().iterator().next();
+  }
+
+  private static Set<String> listRankedColumns(Window window) {
+    return Set.copyOf(
+        Operator.mergeColumns(window.keys(), Expression.listColumns(window.listExpressions())));
+  }
+
+  private static Operator numberRows(Operator rows, String column) {
+    return new Window(rows, List.of(), Map.of(column, ROW_NUMBER), List.of());
+  }
+
+  /** Returns whether {@code operator} only numbers the rows of its batch, in their order. */
+  static boolean isRowNumbering(Operator operator) {
+    return operator instanceof Window window && window.calls().containsValue(ROW_NUMBER);
+  }
+}
