@@ -27,7 +27,39 @@ public final class BatchSizer {
   /** The batch size at a job's start and end. A smaller one would rarely cut a row group. */
   private static final long TAIL_BATCH_BYTES = LARGE_BATCH_BYTES / 4;
 
+  /** With more rounds, the first fetch and a repeated batch are a small share of the stage. */
+  private static final int OVERLAP_ROUND_COUNT = 4;
+
+  /** The fixed cost of a batch that feeds an exchange, in bytes of the columns that it reads. */
+  private static final double PRODUCER_OVERHEAD_BYTES = 1_500_000;
+
+  /** The cost of adding one row to a hash table, in the same unit. */
+  private static final double HASHED_ROW_BYTES = 4;
+
+  /** The cost of one consumer's request, in the same unit. */
+  private static final double REQUEST_BYTES = 64_000;
+
   private BatchSizer() {}
+
+  /**
+   * Returns the minimum number of batches for each slot of a scan that feeds an exchange. The first
+   * fetch, which overlaps nothing, and a replay shrink with a batch; its fixed work does not. Their
+   * sum is least at the square root of their ratio (journal/scan-rounds.md).
+   *
+   * @param repeatedRowCount the broadcast rows and the groups that every batch puts in hash tables
+   */
+  static int chooseMinimumRoundCount(
+      double readBytes, double outputBytes, double repeatedRowCount, int slotCount) {
+    double overheadBytes =
+        PRODUCER_OVERHEAD_BYTES
+            + HASHED_ROW_BYTES * repeatedRowCount
+            + Math.min(outputBytes, REQUEST_BYTES * slotCount);
+    return (int)
+        Math.max(
+            1,
+            Math.min(
+                OVERLAP_ROUND_COUNT, Math.round(Math.sqrt(readBytes / slotCount / overheadBytes))));
+  }
 
   /** Returns whether smaller batches in its last round would shorten a job noticeably. */
   static boolean needsSmallTail(int batchCount, long batchSizeBytes, int slotCount) {
@@ -45,6 +77,9 @@ public final class BatchSizer {
   static List<List<InputFile>> splitWithSmallerFirstAndLastBatches(
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
+    if (evenBatches.size() <= slotCount && batchSizeBytes >= 2 * TAIL_BATCH_BYTES) {
+      return splitBatches(evenBatches);
+    }
     if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {
       return evenBatches;
     }
@@ -68,9 +103,11 @@ public final class BatchSizer {
    * Returns the size, among a few near the usual one, with which {@code slotCount} slots finish
    * first.
    */
-  static long chooseBatchSize(List<InputFile> files, int slotCount) {
+  static long chooseBatchSize(List<InputFile> files, int slotCount, int minimumRoundCount) {
     long totalBytes = BatchInput.of(files).sumSizeBytes();
-    long roundCount = Math.max(1, Math.round((double) totalBytes / slotCount / LARGE_BATCH_BYTES));
+    long roundCount =
+        Math.max(
+            minimumRoundCount, Math.round((double) totalBytes / slotCount / LARGE_BATCH_BYTES));
     long evenBytes = totalBytes / (slotCount * roundCount) + 1;
     if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT) {
       return evenBytes;

@@ -114,8 +114,9 @@ final class DeduplicationPlanner {
   Subplan planKeyExchange(Window window, Subplan input) {
     String splitId = factory.createColumn();
     String number = factory.createColumn();
-    List<BatchDescription> splits = listSplits(input);
-    Subplan keys = assignBatches(pruneColumns(input, listRankedColumns(window)), splits);
+    Subplan keys = pruneColumns(input, listRankedColumns(window));
+    List<BatchDescription> splits = listSplits(keys);
+    keys = assignBatches(keys, splits);
     keys = keys.addOperator(numberRows(keys.root(), number));
     keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
 
@@ -186,13 +187,19 @@ final class DeduplicationPlanner {
   }
 
   /** Returns one batch for each split, whose id is its index. */
-  private List<BatchDescription> listSplits(Subplan input) {
+  private List<BatchDescription> listSplits(Subplan keys) {
+    int roundCount =
+        BatchSizer.chooseMinimumRoundCount(
+            keys.estimateInputBytes(),
+            keys.estimateOutputBytes(),
+            0,
+            settings.sizing().slotCount());
     List<BatchDescription> splits = new ArrayList<>();
-    for (Source source : input.sources()) {
+    for (Source source : keys.sources()) {
       for (List<InputFile> files :
           context
               .divider()
-              .splitFiles(((Source.InputScan) source).input().files(), /* feedsExchange= */ true)) {
+              .splitForExchange(((Source.InputScan) source).input().files(), roundCount)) {
         splits.add(
             BatchDescription.of(source.viewName(), new BatchInput(files, null, splits.size())));
       }

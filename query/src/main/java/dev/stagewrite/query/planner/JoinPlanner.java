@@ -92,8 +92,8 @@ final class JoinPlanner {
     boolean isLeftSmaller =
         exchanges.fitsOneBatch(left)
             || (!exchanges.fitsOneBatch(right)
-                && estimateHashTableBytes(written.probe())
-                    < estimateHashTableBytes(written.build()));
+                && written.probe().estimateHashTableBytes()
+                    < written.build().estimateHashTableBytes());
     Sides sides = isLeftSmaller ? written.swapRoles() : written;
     if (sides.canBroadcast()
         && (sides.keys().isEmpty() || isBroadcastCheaper(sides.build(), sides.probe()))) {
@@ -125,11 +125,6 @@ final class JoinPlanner {
     return join.keys().stream()
         .filter(key -> needsNullSafeKeys ? key.isNullSafe() : key.isEquality())
         .toList();
-  }
-
-  private static double estimateHashTableBytes(Subplan side) {
-    return side.estimate().rowCount()
-        * side.estimate().getHashedRowBytes(side.root().listColumns());
   }
 
   /**
@@ -206,7 +201,7 @@ final class JoinPlanner {
     // A later operator that used this partitioning would prevent the broadcast.
     boolean expectsBroadcast =
         option.canBroadcast()
-            && estimateHashTableBytes(build) < (double) settings.sizing().broadcastLimitBytes();
+            && build.estimateHashTableBytes() < (double) settings.sizing().broadcastLimitBytes();
     return new Subplan(
         joined.root(),
         joined.sources(),

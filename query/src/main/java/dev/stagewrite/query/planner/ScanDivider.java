@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,16 +73,22 @@ final class ScanDivider {
   int countBatches(Source.InputScan scan) {
     List<InputFile> files = scan.input().files();
     return batchCounts.computeIfAbsent(
-        scan.viewName(), unused -> InputSplitter.splitFiles(files, chooseBatchSize(files)).size());
+        scan.viewName(),
+        unused -> InputSplitter.splitFiles(files, chooseBatchSize(files, 1)).size());
   }
 
-  private long chooseBatchSize(List<InputFile> files) {
+  private long chooseBatchSize(List<InputFile> files, int minimumRoundCount) {
     return Objects.requireNonNullElseGet(
-        sizing.batchSizeBytes(), () -> BatchSizer.chooseBatchSize(files, sizing.slotCount()));
+        sizing.batchSizeBytes(),
+        () -> BatchSizer.chooseBatchSize(files, sizing.slotCount(), minimumRoundCount));
   }
 
-  /** Returns the batches of the divided scans among {@code sources}, in input order. */
-  List<BatchDescription> listBatches(List<Source> sources, boolean feedsExchange) {
+  /**
+   * Returns the batches of the divided scans among {@code sources}, in input order. {@code
+   * splitter} divides the files of a scan that no key divides.
+   */
+  static List<BatchDescription> listBatches(
+      List<Source> sources, Function<List<InputFile>, List<List<InputFile>>> splitter) {
     List<BatchDescription> batches = new ArrayList<>();
     Set<String> dividedViews = new HashSet<>();
     for (Source source : sources) {
@@ -90,7 +97,7 @@ final class ScanDivider {
           && !dividedViews.contains(scan.viewName())) {
         KeyDivision division = scan.division();
         if (division == null) {
-          batches.addAll(describeBatches(scan, splitFiles(scan.input().files(), feedsExchange)));
+          batches.addAll(describeBatches(scan, splitter.apply(scan.input().files())));
         } else {
           dividedViews.addAll(division.keyColumns().keySet());
           batches.addAll(division.batches());
@@ -100,14 +107,18 @@ final class ScanDivider {
     return batches;
   }
 
-  List<List<InputFile>> splitFiles(List<InputFile> files, boolean feedsExchange) {
-    long sizeBytes = chooseBatchSize(files);
-    if (!feedsExchange && sizing.batchSizeBytes() == null) {
-      return BatchSizer.splitWithSmallerFirstAndLastBatches(files, sizeBytes, sizing.slotCount());
-    }
-    List<List<InputFile>> batches = InputSplitter.splitFiles(files, sizeBytes);
+  List<List<InputFile>> splitForTable(List<InputFile> files) {
+    long sizeBytes = chooseBatchSize(files, 1);
+    return sizing.batchSizeBytes() == null
+        ? BatchSizer.splitWithSmallerFirstAndLastBatches(files, sizeBytes, sizing.slotCount())
+        : InputSplitter.splitFiles(files, sizeBytes);
+  }
+
+  List<List<InputFile>> splitForExchange(List<InputFile> files, int minimumRoundCount) {
+    List<List<InputFile>> batches =
+        InputSplitter.splitFiles(files, chooseBatchSize(files, minimumRoundCount));
     long batchCount = batches.size();
-    int count = feedsExchange ? Math.min(batches.size(), MAXIMUM_PRODUCER_COUNT) : batches.size();
+    int count = Math.min(batches.size(), MAXIMUM_PRODUCER_COUNT);
     return IntStream.range(0, count)
         .mapToObj(
             index ->

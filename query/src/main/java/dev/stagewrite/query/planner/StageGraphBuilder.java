@@ -11,6 +11,7 @@ import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
+import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
@@ -20,6 +21,7 @@ import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSink;
 import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.plan.TableSink;
+import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Relation;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,8 @@ final class StageGraphBuilder {
   private final List<List<BatchDescription>> batches = new ArrayList<>();
   private final Map<PendingStage, Integer> indexes = new HashMap<>();
   private final Set<PendingStage> partitionedStages = new HashSet<>();
+  private final IdentityHashMap<Subplan, Double> inlinedBroadcastRowCounts =
+      new IdentityHashMap<>();
   private boolean isOrderSensitive;
 
   StageGraphBuilder(PlanningContext context, SizingSettings sizing) {
@@ -86,6 +91,7 @@ final class StageGraphBuilder {
   /** A join's build side precedes its probe side, whose stage record depends on it. */
   private void collectProducers(Subplan subplan, Set<PendingStage> producers) {
     isOrderSensitive |= subplan.root().streamOperators().anyMatch(Operator::isOrderSensitive);
+    subplan.joinOptions().forEach(option -> recordExpectedBroadcast(subplan, option));
     List<Source> sources = new ArrayList<>(subplan.sources());
     sources.sort(
         Comparator.comparing(
@@ -190,7 +196,11 @@ final class StageGraphBuilder {
       Subplan subplan, String sql, StageSink sink, @Nullable String unreducedSql) {
     List<Operator> operators = subplan.root().streamOperators().toList();
     List<BatchDescription> stageBatches =
-        context.divider().listBatches(subplan.sources(), sink instanceof ExchangeSink);
+        ScanDivider.listBatches(
+            subplan.sources(),
+            sink instanceof ExchangeSink
+                ? files -> context.divider().splitForExchange(files, chooseRoundCount(subplan))
+                : context.divider()::splitForTable);
     checkKeyTypes(subplan);
     Map<String, Set<String>> enumCandidates =
         stageBatches.size() > 1 ? EnumCandidates.findCandidates(subplan) : Map.of();
@@ -216,6 +226,47 @@ final class StageGraphBuilder {
                 listDisabledOptimizers(operators),
                 subplan.joinOptions(),
                 unreducedSql == null ? null : rewriteForUtc(subplan, unreducedSql))));
+  }
+
+  private int chooseRoundCount(Subplan subplan) {
+    double groupCount =
+        subplan.root() instanceof Aggregate aggregate
+            ? Math.min(
+                subplan.estimate().countGroups(aggregate.keys()),
+                subplan.estimate().rowCount() / sizing.slotCount())
+            : 0;
+    return BatchSizer.chooseMinimumRoundCount(
+        subplan.estimateInputBytes(),
+        subplan.estimateOutputBytes(),
+        groupCount + countBroadcastRows(subplan),
+        sizing.slotCount());
+  }
+
+  /** Includes the rows of the joins that may take over the batches of {@code subplan}. */
+  private double countBroadcastRows(Subplan subplan) {
+    return inlinedBroadcastRowCounts.getOrDefault(subplan, 0.0)
+        + subplan.sources().stream()
+            .filter(source -> source.mode() == ReadMode.WHOLE)
+            .mapToDouble(source -> source.estimate().rowCount())
+            .sum();
+  }
+
+  private void recordExpectedBroadcast(Subplan join, JoinOption option) {
+    Subplan build = getProducer(join, option.buildView());
+    if (option.canBroadcast()
+        && build.estimateHashTableBytes() < (double) sizing.broadcastLimitBytes()) {
+      inlinedBroadcastRowCounts.put(
+          getProducer(join, option.probeView()),
+          build.estimate().rowCount() + countBroadcastRows(join));
+    }
+  }
+
+  private static Subplan getProducer(Subplan consumer, String viewName) {
+    return consumer.sources().stream()
+        .filter(source -> source.viewName().equals(viewName))
+        .map(source -> ((Source.StageResult) source).producer().getSubplan())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Equal values can hash differently if their types differ or vary by row. */

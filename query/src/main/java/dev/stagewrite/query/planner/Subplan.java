@@ -131,6 +131,10 @@ record Subplan(
     return sources.stream().mapToDouble(Source::estimateBytes).sum();
   }
 
+  double estimateHashTableBytes() {
+    return estimate.rowCount() * estimate.getHashedRowBytes(root.listColumns());
+  }
+
   double estimateOutputBytes() {
     return estimate.getStoredBytes(root.listColumns());
   }

@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchSizerTest {
   @ParameterizedTest
@@ -40,7 +39,7 @@ class BatchSizerTest {
                     new InputFile(Location.parse("s3://warehouse/input.parquet"), sizeBytes, null))
             .toList();
     List<List<InputFile>> batches =
-        InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, slotCount));
+        InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, slotCount, 1));
     assertThat((double) BatchSizer.estimateDuration(batches, slotCount))
         .isLessThan(1.35 * BatchInput.of(files).sumSizeBytes() / slotCount);
   }
@@ -50,7 +49,7 @@ class BatchSizerTest {
     List<InputFile> files = createFilesWithShortLastRowGroup(32);
     List<List<InputFile>> batches =
         BatchSizer.splitWithSmallerFirstAndLastBatches(
-            files, BatchSizer.chooseBatchSize(files, 8), 8);
+            files, BatchSizer.chooseBatchSize(files, 8, 1), 8);
     assertThat(batches).hasSize(24 + 8 * 4);
     assertThat(batches.subList(8, 32))
         .allMatch(batch -> BatchInput.of(batch).sumSizeBytes() == 160_000_000);
@@ -63,12 +62,33 @@ class BatchSizerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {8, 400})
-  void jobOfOneOrManyRoundsKeepsEvenBatches(int fileCount) {
+  @CsvSource({
+    "20, 0, 0, 8, 1",
+    "400, 0, 0, 8, 4",
+    "400, 0, 1000000, 8, 3",
+    "400, 0, 10000000, 8, 1",
+    "120000, 0, 0, 2400, 4",
+    "120000, 120000, 0, 2400, 1"
+  })
+  void roundCountFallsWithTheFixedWorkOfABatch(
+      double readMegabytes,
+      double outputMegabytes,
+      double repeatedRowCount,
+      int slotCount,
+      int expectedCount) {
+    assertThat(
+            BatchSizer.chooseMinimumRoundCount(
+                readMegabytes * 1e6, outputMegabytes * 1e6, repeatedRowCount, slotCount))
+        .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 32", "400, 400"})
+  void jobOfOneOrManyRoundsHasEvenBatches(int fileCount, int expectedCount) {
     assertThat(
             BatchSizer.splitWithSmallerFirstAndLastBatches(
                 createFilesWithShortLastRowGroup(fileCount), 160_000_000, 8))
-        .hasSize(fileCount);
+        .hasSize(expectedCount);
   }
 
   private static List<InputFile> createFilesWithShortLastRowGroup(int fileCount) {
@@ -90,7 +110,8 @@ class BatchSizerTest {
     List<InputFile> files =
         Collections.nCopies(
             100, new InputFile(Location.parse("s3://warehouse/input.parquet"), 10_000, null));
-    assertThat(InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, 600))).hasSize(1);
+    assertThat(InputSplitter.splitFiles(files, BatchSizer.chooseBatchSize(files, 600, 1)))
+        .hasSize(1);
   }
 
   @Test

@@ -180,7 +180,7 @@ class KeyLocalTest extends QueryTestBase {
             .toList();
     List<List<InputFile>> batches =
         new ScanDivider(fixture.getEnvironment(), new SizingSettings(8, 0L, 0))
-            .splitFiles(files, true);
+            .splitForExchange(files, 1);
     assertThat(batches).hasSize(9_600);
     assertThat(batches.stream().flatMap(List::stream)).isEqualTo(files);
   }
