@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,10 @@ public final class ChunkEncoder implements AutoCloseable {
   private final LongSupplier memoryLimitBytes;
   private final Consumer<EncodedFile> sink;
   private final Map<List<@Nullable Object>, PartitionWriter> writers = new LinkedHashMap<>();
+
+  /** Finished writers, whose buffers later partitions need not allocate and grow again. */
+  private final Deque<PartitionWriter> spareWriters = new ArrayDeque<>();
+
   private Entries rows = Entries.ofRange(0, 0);
   private long retainedBytes;
 
@@ -68,20 +74,19 @@ public final class ChunkEncoder implements AutoCloseable {
   }
 
   private void writeRows(List<@Nullable Object> partition, Entries partitionRows) {
-    PartitionWriter writer =
-        writers.computeIfAbsent(
-            partition,
-            key ->
-                new PartitionWriter(
-                    schema,
-                    partitioner.serializePartition(key),
-                    options,
-                    choosePageEntryCount(),
-                    scratch,
-                    sink));
+    PartitionWriter writer = writers.computeIfAbsent(partition, this::startPartition);
     retainedBytes -= writer.getRetainedBytes();
     writer.writeRows(readers, partitionRows);
     retainedBytes += writer.getRetainedBytes();
+  }
+
+  private PartitionWriter startPartition(List<@Nullable Object> partition) {
+    PartitionWriter writer =
+        spareWriters.isEmpty()
+            ? new PartitionWriter(schema, options, choosePageEntryCount(), scratch, sink)
+            : spareWriters.remove();
+    writer.startPartition(partitioner.serializePartition(partition));
+    return writer;
   }
 
   /** Large pages compress better, but each open column buffers one. */
@@ -96,6 +101,7 @@ public final class ChunkEncoder implements AutoCloseable {
    * goalBytes} are retained.
    */
   private void reduceMemory(long goalBytes) {
+    spareWriters.clear();
     writers.values().forEach(PartitionWriter::releaseBuffers);
     retainedBytes = writers.values().stream().mapToLong(PartitionWriter::getRetainedBytes).sum();
     List<List<@Nullable Object>> partitions = new ArrayList<>(writers.keySet());
@@ -107,15 +113,20 @@ public final class ChunkEncoder implements AutoCloseable {
     }
   }
 
-  private void finishPartition(List<@Nullable Object> partition) {
+  private PartitionWriter finishPartition(List<@Nullable Object> partition) {
     PartitionWriter writer = requireNonNull(writers.remove(partition));
     retainedBytes -= writer.getRetainedBytes();
     writer.finishFiles();
+    return writer;
   }
 
   /** Emits the files of all remaining rows. */
   public void finishFiles() {
-    List.copyOf(writers.keySet()).forEach(this::finishPartition);
+    for (List<@Nullable Object> partition : List.copyOf(writers.keySet())) {
+      PartitionWriter writer = finishPartition(partition);
+      spareWriters.add(writer);
+      retainedBytes += writer.getRetainedBytes();
+    }
   }
 
   @Override

@@ -27,7 +27,6 @@ final class PartitionWriter {
   private static final int COLUMN_OVERHEAD_BYTES = 1024;
 
   private final ParquetSchema schema;
-  private final List<@Nullable ByteBuffer> partition;
   private final long targetFileBytes;
   private final long rowGroupBytes;
   private final int rowGroupRowCount;
@@ -35,6 +34,7 @@ final class PartitionWriter {
   private final ColumnWriter[] columns;
   private final FieldReader.LeafConsumer leafWriter = this::writeLeaf;
   private final List<EncodedRowGroup> rowGroups = new ArrayList<>();
+  private List<@Nullable ByteBuffer> partition = List.of();
   private long finishedBytes;
   private int pendingRowCount;
   private long pendingBytes;
@@ -42,13 +42,11 @@ final class PartitionWriter {
 
   PartitionWriter(
       ParquetSchema schema,
-      List<@Nullable ByteBuffer> partition,
       FileOptions options,
       int pageEntryCount,
       PageScratch scratch,
       Consumer<EncodedFile> sink) {
     this.schema = schema;
-    this.partition = partition;
     this.sink = sink;
     rowGroupRowCount = options.isSorted() ? SORTED_ROW_GROUP_ROW_COUNT : ROW_GROUP_ROW_COUNT;
     targetFileBytes = Math.min(options.targetFileSizeBytes(), Long.MAX_VALUE / 4);
@@ -60,6 +58,11 @@ final class PartitionWriter {
                 leaf ->
                     new ColumnWriter(leaf, scratch, options.hasDeltaEncodings(), pageEntryCount))
             .toArray(ColumnWriter[]::new);
+  }
+
+  /** Sets the partition of the next rows. The writer must be new, or have finished its files. */
+  void startPartition(List<@Nullable ByteBuffer> values) {
+    partition = values;
   }
 
   long getRetainedBytes() {
