@@ -28,6 +28,7 @@ import dev.stagewrite.query.plan.TableSink;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.TableFilters;
+import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +150,10 @@ public final class CorrectionPlanner {
             : base.selectFiles(engine, filters, rewrite, rewrite.keyFieldIds());
     if (condition == null || scan != null) {
       Correction correction = createCorrection(head, schema, selection, condition, keys);
-      new CorrectionStages(correction).defineStages(plans, definitions, scan);
+      Set<String> enumCandidates = listTextColumns(selection.input(), schema);
+      enumCandidates.removeAll(
+          scan == null ? keys.stream().map(Column::name).toList() : scan.columns());
+      new CorrectionStages(correction, enumCandidates).defineStages(plans, definitions, scan);
       attachments.putAll(correction.toAttachment());
     }
     return finishDefinition(query, rewrite);
@@ -187,7 +191,8 @@ public final class CorrectionPlanner {
                 .withFiles(BaseFile.toInputFiles(dividedFiles)));
     CorrectionStages stages =
         new CorrectionStages(
-            createCorrection(Optional.of(head), schema, selection, null, List.of()));
+            createCorrection(Optional.of(head), schema, selection, null, List.of()),
+            listTextColumns(selection.input(), schema));
     plans.add(stages.createRewriteStage("", List.of(), List.of()));
     definitions.add(
         StageDefinition.ofFixed(
@@ -314,17 +319,20 @@ public final class CorrectionPlanner {
       List<Column> keys) {
     inputs.put(BASE, selection.input());
     Set<String> baseNames = selection.input().listColumnNames();
+    Set<String> textNames = listTextColumns(selection.input(), schema);
     String selectList =
         PinnedInput.ofIceberg(BASE, schema, List.of()).columns().stream()
             .map(
                 column ->
-                    "CAST(%s AS %s) AS %s"
-                        .formatted(
-                            baseNames.contains(column.name())
-                                ? Sql.quoteIdentifier(column.name())
-                                : "NULL",
-                            column.type(),
-                            Sql.quoteIdentifier(column.name())))
+                    textNames.contains(column.name())
+                        ? Sql.quoteIdentifier(column.name())
+                        : "CAST(%s AS %s) AS %s"
+                            .formatted(
+                                baseNames.contains(column.name())
+                                    ? Sql.quoteIdentifier(column.name())
+                                    : "NULL",
+                                column.type(),
+                                Sql.quoteIdentifier(column.name())))
             .collect(Collectors.joining(", "));
     StringJoiner orderByClause =
         new StringJoiner(", ", "ORDER BY " + BaseFile.PARTITION_COLUMN + ", ", "")
@@ -345,6 +353,14 @@ public final class CorrectionPlanner {
         selectList,
         orderByClause.toString(),
         selection.files());
+  }
+
+  /** Returns the columns that are text both in {@code base} and in {@code schema}. */
+  private static Set<String> listTextColumns(PinnedInput base, Schema schema) {
+    return PinnedInput.ofIceberg(BASE, schema, List.of()).columns().stream()
+        .filter(column -> column.type().equals(SqlType.VARCHAR) && base.columns().contains(column))
+        .map(Column::name)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the leading fields of the table's sort order that are top-level columns. */

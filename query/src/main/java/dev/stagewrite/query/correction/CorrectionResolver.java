@@ -20,6 +20,7 @@ import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.RemovalSink;
+import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageDecision;
 import dev.stagewrite.query.plan.StagePlan;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -79,9 +81,12 @@ public final class CorrectionResolver {
     if (stageIndex < correction.firstStage()) {
       return Optional.empty();
     }
-    CorrectionStages steps = new CorrectionStages(correction);
-    Step step = steps.listSteps().get(stageIndex - correction.firstStage());
     StagePlan plan = stages.getPlan().stages().get(stageIndex);
+    CorrectionStages steps =
+        new CorrectionStages(
+            correction,
+            plan.sources().get(0) instanceof ScanSource scan ? scan.enumCandidates() : Set.of());
+    Step step = steps.listSteps().get(stageIndex - correction.firstStage());
     List<BatchDescription> batches;
     if (correction.condition() != null) {
       batches =

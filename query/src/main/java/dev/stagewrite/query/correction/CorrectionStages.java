@@ -37,8 +37,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An upsert reads its keys back from the files that the job's query staged, so they are compared
  * as stored. If they are few, every batch sees all of them, and the three exchanges have no
  * batches.
+ *
+ * @param enumCandidates the text columns that a rewrite only copies or sorts
  */
-record CorrectionStages(Correction correction) {
+record CorrectionStages(Correction correction, Set<String> enumCandidates) {
   /** The name of the input that consists of the staged files of an upsert's query. */
   static final String RESULT_NAME = "stagewrite_result";
 
@@ -260,9 +262,17 @@ record CorrectionStages(Correction correction) {
         StageHints.of(disabledOptimizers, List.of(), null));
   }
 
-  private static ScanSource scanBase(Collection<String> columns, List<InputFilter> filters) {
+  private ScanSource scanBase(Collection<String> columns, List<InputFilter> filters) {
     return new ScanSource(
-        BASE, BASE, ReadMode.SPLIT, new TreeSet<>(columns), filters, List.of(), Set.of());
+        BASE,
+        BASE,
+        ReadMode.SPLIT,
+        new TreeSet<>(columns),
+        filters,
+        List.of(),
+        columns.stream()
+            .filter(enumCandidates::contains)
+            .collect(Collectors.toCollection(TreeSet::new)));
   }
 
   private ExchangeSource readExchange(String viewName, Step producer) {

@@ -290,6 +290,26 @@ class CorrectionTest {
     fixture.assertSameRows(table, "FROM e UNION ALL " + rows + " UNION ALL " + rows);
   }
 
+  /** The files have enough rows for the scan to return their text as ENUMs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "status DESC"})
+  void rewritesKeepTextWithFewValues(String sortBy) {
+    String rows =
+        "SELECT range // 3 AS id, 'depot ' || range % 3 AS depot, ['', 'é', 'delivered to the customer', NULL][range % 4 + 1] AS status, (range % 5)::VARCHAR AS code, 'north' AS region FROM range(70000)";
+    fixture.executeSql("CREATE OR REPLACE TABLE mirror AS " + rows);
+    runJob(createRequest(rows).withPartitionBy(List.of("region")).withSortBy(sortBy));
+
+    runJob(
+        createRequest("SELECT * REPLACE ('lost' AS status) FROM (" + rows + ") WHERE id = 7")
+            .withUpsertKeys(List.of("id", "depot")));
+    runJob(QueryRequest.ofDelete("delete", template.table(), "hash(code) = hash('3')"));
+    runJob(QueryRequest.ofCompaction("compact", template.table()));
+
+    assertThat(listFiles()).hasSize(1);
+    assertRowsAfter(
+        "UPDATE mirror SET status = 'lost' WHERE id = 7; DELETE FROM mirror WHERE code = '3'");
+  }
+
   @Test
   void refusesContradictoryOptions() {
     assertFailure(
