@@ -15,6 +15,7 @@ final class BatchQuery {
   private final List<String> statements = new ArrayList<>();
   private final List<Object> signatures = new ArrayList<>();
   private @Nullable String enumType;
+  private @Nullable DirectView directView;
   private int exchangeCount;
 
   BatchQuery(BatchEngine engine, int pass, int passCount) {
@@ -43,6 +44,14 @@ final class BatchQuery {
 
   void addView(String name, String sql) {
     statements.add(Sql.formatView(name, sql));
+  }
+
+  void setDirectView(DirectView view) {
+    directView = view;
+  }
+
+  @Nullable DirectView getDirectView() {
+    return directView;
   }
 
   /** Records the columns of a table function, without which a prepared query cannot be reused. */

@@ -52,6 +52,13 @@ record ExchangeScan(
                     : "")
                 + (order == null || isSortedOnHeap ? "" : " ORDER BY " + order.termsSql())));
     query.addSignature(rowType);
+    if (!hasOtherRows && source.inputName() == null && (order == null || isSortedOnHeap)) {
+      query.setDirectView(
+          new DirectView(
+              source.viewName(),
+              sink.columns().stream().map(ExchangeColumn::name).toList(),
+              function::readChunks));
+    }
     if (isSortedOnHeap) {
       function.runWithSortedRows(rowType, blocks, sortedRows, statements);
     } else {

@@ -66,7 +66,12 @@ final class TableOutput implements BatchSink {
     if (writer == null) {
       writer = new ResultWriter(rows, options, this::addFile);
     }
-    writer.writeRows(rows);
+    DirectView view = query.getDirectView();
+    if (view != null && view.isRenamedBy(stage.sql(), writer.getColumnNames())) {
+      view.reader().accept(writer::writeChunk);
+    } else {
+      writer.writeRows(rows);
+    }
     // The next pass has other partitions, or starts the sort order again.
     TableSink.Arrangement arrangement = ((TableSink) stage.sink()).arrangement();
     if (arrangement == TableSink.Arrangement.TABLE_PARTITIONS

@@ -7,8 +7,12 @@ import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.MemoryBudget;
+import dev.stagewrite.query.type.SqlType;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Runs queries of the same columns and encodes their rows as Iceberg data files, with one open file
@@ -24,6 +28,7 @@ public final class ResultWriter implements AutoCloseable {
   private static final AtomicInteger WRITER_COUNT = new AtomicInteger();
 
   private final ChunkEncoder encoder;
+  private final List<String> columnNames;
 
   /** Creates a writer for results with the columns of {@code result}. */
   public ResultWriter(ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
@@ -32,9 +37,9 @@ public final class ResultWriter implements AutoCloseable {
 
   private ResultWriter(
       ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
-    encoder =
-        new ChunkEncoder(
-            options, result.getColumns(), () -> memoryLimitBytes / WRITER_COUNT.get(), sink);
+    List<SqlType.Field> columns = result.getColumns();
+    columnNames = columns.stream().map(SqlType.Field::name).toList();
+    encoder = new ChunkEncoder(options, columns, () -> memoryLimitBytes / WRITER_COUNT.get(), sink);
     WRITER_COUNT.incrementAndGet();
   }
 
@@ -79,6 +84,15 @@ public final class ResultWriter implements AutoCloseable {
   /** Runs a prepared query, and adds its rows to the open files. */
   public void writeRows(ResultStream result) {
     result.readChunks(encoder::writeChunk);
+  }
+
+  /** Adds a chunk with the result's columns to the open files. */
+  public void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
+    encoder.writeChunk(vectors, rowCount);
+  }
+
+  public List<String> getColumnNames() {
+    return columnNames;
   }
 
   /** Finishes the open files. Further rows start new ones. */

@@ -77,6 +77,8 @@ class LayoutTest {
       SELECT t FROM e WHERE k < 0 UNION ALL SELECT t FROM e WHERE k > 9 | day(t) | 1
       SELECT depot, count(*) AS n FROM e GROUP BY depot | depot | 2
       FROM e | depot | 2
+      SELECT v % 2 AS p, v, v AS copy FROM e | p,bucket(9, v) | 2
+      SELECT depot, if(v % 7 = 0 AND v < 9000, NULL, {'l': [text, NULL]}) AS s, (v % 2)::VARCHAR::ENUM('1', '0') AS n FROM e | depot | 2
       FROM e | day(t),truncate(7, depot) | 2
       FROM e | truncate(100, k) | 2
       FROM e | bucket(5, v),bucket(2, text) | 2

@@ -1,10 +1,10 @@
 package dev.stagewrite.query.exchange.block;
 
-import dev.stagewrite.query.engine.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Fills the chunks of one thread of a scan. */
@@ -36,7 +36,7 @@ final class BlockDecoder implements ChunkFiller, AutoCloseable {
   }
 
   @Override
-  public int fillChunk(ByteBuffer chunk) throws IOException {
+  public int fillChunk(IntFunction<ByteBuffer> vectors) throws IOException {
     int rowCount = 0;
     long sizeBytes = 0;
     while (sizeBytes < MAXIMUM_CHUNK_BYTES) {
@@ -61,11 +61,7 @@ final class BlockDecoder implements ChunkFiller, AutoCloseable {
     for (int index = 0; index < columns.size(); index++) {
       ColumnBuffer column = columns.get(index);
       if (vectorIndexes[index] >= 0) {
-        column.fillVector(
-            NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) vectorIndexes[index]),
-            rowCount,
-            null,
-            context);
+        column.fillVector(vectors.apply(vectorIndexes[index]), rowCount, null, context);
       }
       column.clear();
     }

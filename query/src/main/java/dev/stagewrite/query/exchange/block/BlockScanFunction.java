@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.sink.ResultStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
@@ -79,6 +82,37 @@ public final class BlockScanFunction {
         });
   }
 
+  /** Passes the rows that the function currently returns to {@code consumer}, without a query. */
+  public void readChunks(ResultStream.ChunkConsumer consumer) {
+    Binding current = requireNonNull(binding);
+    List<Integer> projection =
+        IntStream.range(0, current.rowType().getLayouts().size()).boxed().toList();
+    ChunkFiller filler = recordFailure(() -> startScan(current, projection));
+    while (!engine.isCancelled()) {
+      // New vectors have neither the NULLs nor the list elements of the previous chunk.
+      List<ByteBuffer> vectors = current.rowType().createVectors();
+      try {
+        int rowCount = recordFailure(() -> filler.fillChunk(vectors::get));
+        if (rowCount == 0) {
+          return;
+        }
+        consumer.acceptChunk(vectors::get, rowCount);
+      } finally {
+        vectors.forEach(NativeFunction.DESTROY_VECTOR::call);
+      }
+    }
+    throw StagewriteException.of(ErrorCode.FAILURE, "The scan of the exchange was cancelled");
+  }
+
+  private ChunkFiller startScan(Binding current, List<Integer> projection) throws IOException {
+    if (current.sortedRows() != null) {
+      return current.sortedRows().startScan(current.rowType(), projection);
+    }
+    BlockReader reader = new BlockReader(current.rowType(), current.file(), projection);
+    readers.add(reader);
+    return reader.getDecoder(reader);
+  }
+
   private void runWithBinding(Binding next, Runnable statements) {
     binding = next;
     failure = null;
@@ -132,12 +166,7 @@ public final class BlockScanFunction {
                 LongStream.range(0, info.getColumnCount())
                     .mapToObj(index -> (int) info.getColumnIndex(index))
                     .toList();
-            if (current.sortedRows() != null) {
-              return current.sortedRows().startScan(current.rowType(), projection);
-            }
-            BlockReader reader = new BlockReader(current.rowType(), current.file(), projection);
-            readers.add(reader);
-            return reader.getDecoder(reader);
+            return startScan(current, projection);
           });
     }
 
@@ -148,7 +177,11 @@ public final class BlockScanFunction {
 
     @Override
     public int fillChunk(ChunkFiller filler, ByteBuffer chunk) {
-      return recordFailure(() -> filler.fillChunk(chunk));
+      return recordFailure(
+          () ->
+              filler.fillChunk(
+                  index ->
+                      NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index)));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.stagewrite.query.exchange.block;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.LogicalTypes;
+import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.sink.ResultStream;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import org.duckdb.DuckDBTableFunctionBindInfo;
 public final class RowType implements AutoCloseable {
   private final List<ExchangeColumn> columns;
   private final List<DuckDBLogicalType> types = new ArrayList<>();
+  private final List<ByteBuffer> typeHandles = new ArrayList<>();
   private final List<VectorLayout> layouts = new ArrayList<>();
 
   /** Resolves {@code columns}. No other statement of {@code engine} may be running. */
@@ -30,6 +32,8 @@ public final class RowType implements AutoCloseable {
           (vectors, rowCount) -> {
             for (int index = 0; index < columns.size(); index++) {
               layouts.add(VectorLayout.of(vectors.apply(index)));
+              typeHandles.add(
+                  NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vectors.apply(index)));
               types.add(LogicalTypes.copyType(vectors.apply(index)));
             }
           });
@@ -41,6 +45,11 @@ public final class RowType implements AutoCloseable {
 
   List<ColumnBuffer> createBuffers() {
     return layouts.stream().map(VectorLayout::createBuffer).toList();
+  }
+
+  /** Returns an empty vector for each column. The caller destroys them. */
+  List<ByteBuffer> createVectors() {
+    return typeHandles.stream().map(NativeFunction.CREATE_VECTOR::callForBuffer).toList();
   }
 
   List<VectorLayout> getLayouts() {
@@ -75,5 +84,7 @@ public final class RowType implements AutoCloseable {
   @Override
   public void close() {
     types.forEach(DuckDBLogicalType::close);
+    typeHandles.forEach(NativeFunction.DESTROY_LOGICAL_TYPE::call);
+    typeHandles.clear();
   }
 }

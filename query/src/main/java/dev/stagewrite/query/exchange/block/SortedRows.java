@@ -1,6 +1,5 @@
 package dev.stagewrite.query.exchange.block;
 
-import dev.stagewrite.query.engine.NativeFunction;
 import dev.stagewrite.query.sink.ResultStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * The rows of one {@link BlockFile} after another, decoded and sorted on the heap. Each column is
@@ -154,7 +154,7 @@ public final class SortedRows implements AutoCloseable {
     }
 
     @Override
-    public int fillChunk(ByteBuffer chunk) {
+    public int fillChunk(IntFunction<ByteBuffer> vectors) {
       int rowCount = Math.min(rows.length, keys.getCount() - nextRow);
       for (int index = 0; index < rowCount; index++) {
         rows[index] = nextRow + index;
@@ -164,11 +164,7 @@ public final class SortedRows implements AutoCloseable {
         int columnIndex = projection.get(vectorIndex);
         ColumnBuffer column = chunkColumns.get(columnIndex);
         column.selectRows(columns.get(columnIndex), rows, 0, rowCount, context);
-        column.fillVector(
-            NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) vectorIndex),
-            rowCount,
-            null,
-            context);
+        column.fillVector(vectors.apply(vectorIndex), rowCount, null, context);
       }
       return rowCount;
     }
