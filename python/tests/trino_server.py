@@ -10,6 +10,8 @@ from trino.dbapi import connect
 
 from local_cluster import wait_until
 
+QUICK_START_OPTIONS = ("-XX:ActiveProcessorCount=4", "-XX:TieredStopAtLevel=1")
+
 
 class TrinoClient:
     def __init__(self, port):
@@ -25,7 +27,9 @@ def write_properties(file, properties):
 
 
 @contextmanager
-def start_trino(directory, properties_by_catalog, variables):
+def start_trino(
+    directory, properties_by_catalog, variables, options=QUICK_START_OPTIONS
+):
     """Yield the client of a new server that has only the Iceberg connector."""
     home_directory = Path(os.environ["TRINO_HOME"])
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -51,8 +55,7 @@ def start_trino(directory, properties_by_catalog, variables):
                 Path(os.environ["TRINO_JAVA_HOME"]) / "bin/java",
                 "-Xmx2g",
                 "-XX:+UseG1GC",
-                "-XX:ActiveProcessorCount=4",
-                "-XX:TieredStopAtLevel=1",
+                *options,
                 "-XX:ReservedCodeCacheSize=256m",
                 "-Djdk.attach.allowAttachSelf=true",
                 "-Dconfig=etc/config.properties",
