@@ -116,6 +116,7 @@ public final class Committer {
    * background; a job of few batches gains from an earlier call.
    */
   public void prepareCommit() {
+    nextRefreshMillis.set(table.getEnvironment().clock().millis() + REFRESH_INTERVAL_MILLIS);
     try {
       JobStateMachine.Observation observation = stateMachine.readState();
       if (observation.state().status() == JobState.Status.OPEN
