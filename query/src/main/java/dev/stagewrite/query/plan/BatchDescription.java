@@ -35,8 +35,15 @@ public record BatchDescription(
 
   /** Returns the number of stored bytes that the batch covers. */
   public long sumSizeBytes() {
-    return splits.values().stream().mapToLong(BatchInput::sumSizeBytes).sum()
-        + ranges.values().stream().mapToLong(ExchangeRange::sizeBytes).sum();
+    // Planning calls this several times for each batch, where streams would take most of its time.
+    long sizeBytes = 0;
+    for (BatchInput split : splits.values()) {
+      sizeBytes += split.sumSizeBytes();
+    }
+    for (ExchangeRange range : ranges.values()) {
+      sizeBytes += range.sizeBytes();
+    }
+    return sizeBytes;
   }
 
   /** Names the input of this batch of {@code stage}, for messages. */

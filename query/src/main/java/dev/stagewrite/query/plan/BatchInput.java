@@ -28,7 +28,11 @@ public record BatchInput(
 
   /** Returns the number of input bytes that the batch covers. */
   public long sumSizeBytes() {
-    return files.stream().mapToLong(InputFile::getReadSizeBytes).sum();
+    long sizeBytes = 0;
+    for (InputFile file : files) {
+      sizeBytes += file.getReadSizeBytes();
+    }
+    return sizeBytes;
   }
 
   /** Names the input, for error messages. */

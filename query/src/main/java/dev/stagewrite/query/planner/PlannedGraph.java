@@ -3,6 +3,7 @@ package dev.stagewrite.query.planner;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.InputReport;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StagePlan;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * The stages of a query.
@@ -30,17 +31,19 @@ record PlannedGraph(List<StagePlan> stages, List<List<BatchDescription>> batches
     for (PlanningInput input : inputs) {
       String name = input.allFiles().name();
       Set<String> columns = new TreeSet<>();
-      Map<Location, Long> sizes = new HashMap<>();
+      Map<Location, Long> sizes = new HashMap<>(2 * input.allFiles().files().size());
+      Consumer<InputFile> recorder = file -> sizes.put(file.location(), file.sizeBytes());
       for (int index = 0; index < stages.size(); index++) {
         for (ScanSource scan : stages.get(index).listScans()) {
           if (scan.inputName().equals(name)) {
             columns.addAll(scan.columns());
-            Stream<InputFile> splitFiles =
-                batches.get(index).stream()
-                    .flatMap(batch -> Stream.ofNullable(batch.splits().get(scan.viewName())))
-                    .flatMap(split -> split.files().stream());
-            Stream.concat(scan.files().stream(), splitFiles)
-                .forEach(file -> sizes.put(file.location(), file.sizeBytes()));
+            scan.files().forEach(recorder);
+            for (BatchDescription batch : batches.get(index)) {
+              BatchInput split = batch.splits().get(scan.viewName());
+              if (split != null) {
+                split.files().forEach(recorder);
+              }
+            }
           }
         }
       }
