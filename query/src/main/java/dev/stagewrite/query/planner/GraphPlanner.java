@@ -53,8 +53,7 @@ final class GraphPlanner {
     String reason;
     try (QueryNormalizer normalizer =
         new QueryNormalizer(context.engine(), context.inputs().values())) {
-      // Unlike a table, a view has no rowid, so this also refuses a query that reads it.
-      context.engine().describeQuery(sql);
+
       Relation relation = normalizeQuery(normalizer, sql);
       Subplan preferred = distribute(relation, settings);
       Optional<Subplan> subplan =
@@ -106,6 +105,8 @@ final class GraphPlanner {
     try {
       return convertFailure(() -> normalizer.normalizeQuery(sql, context.factory()));
     } catch (UnsupportedPlanException e) {
+      // Unlike a table, a view has no rowid, so this refuses a query that reads it.
+      context.engine().describeQuery(sql);
       return convertFailure(
           () ->
               normalizer.normalizeQuery(
