@@ -34,11 +34,9 @@ final class QueryBackend implements JobBackend {
         environment,
         request,
         submission.shouldRestart(),
-        head ->
-            request.inspection() != null
-                ? InspectionPlanner.defineJob(environment, request, slotCount)
-                : new QueryPlanner(environment, slotCount, planningEngines)
-                    .defineJob(request, head));
+        request.inspection() != null
+            ? head -> InspectionPlanner.defineJob(environment, request, slotCount)
+            : new QueryPlanner(environment, slotCount, planningEngines).startPlanning(request));
   }
 
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */

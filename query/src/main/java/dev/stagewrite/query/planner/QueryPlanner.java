@@ -33,6 +33,7 @@ import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.sink.OutputTypes;
 import dev.stagewrite.query.source.CsvSource;
+import dev.stagewrite.query.source.InputLocator;
 import dev.stagewrite.query.source.InputResolver;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.ReadOptions;
@@ -106,8 +107,20 @@ public final class QueryPlanner {
         defineJob(request, Table.at(environment, request.table()).findHead()));
   }
 
+  /** Starts to locate the request's inputs, so that this overlaps the reads that open its job. */
+  public JobOpener.Planner startPlanning(QueryRequest request) {
+    InputLocator locator = new InputLocator(environment);
+    locator.startProbing(request.inputs());
+    return head -> defineJob(request, head, locator);
+  }
+
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
+    return defineJob(request, head, new InputLocator(environment));
+  }
+
+  private JobDefinition defineJob(
+      QueryRequest request, Optional<TableHead> head, InputLocator locator) {
 
     checkInputNames(request);
     request.checkMode();
@@ -128,8 +141,8 @@ public final class QueryPlanner {
                   bound,
                   head,
                   (query, queryHead, otherSources) ->
-                      defineJob(query, queryHead, session, engine, otherSources))
-              : defineJob(bound, head, session, engine, Map.of());
+                      defineJob(query, queryHead, session, locator, engine, otherSources))
+              : defineJob(bound, head, session, locator, engine, Map.of());
         });
   }
 
@@ -139,13 +152,21 @@ public final class QueryPlanner {
     return engineCache.useEngine(
         session,
         sources.keySet(),
-        engine -> defineJob(request, Optional.empty(), session, engine, sources));
+        engine ->
+            defineJob(
+                request,
+                Optional.empty(),
+                session,
+                new InputLocator(environment),
+                engine,
+                sources));
   }
 
   private JobDefinition defineJob(
       QueryRequest request,
       Optional<TableHead> head,
       Session session,
+      InputLocator locator,
       Engine engine,
       Map<String, InputSource> otherSources) {
     SelectStatement original = SelectStatement.parse(engine, request.sql());
@@ -154,6 +175,7 @@ public final class QueryPlanner {
     InputResolver resolver =
         new InputResolver(
             environment,
+            locator,
             engine,
             request.csvOptions(),
             new ReadOptions(keepsNanoseconds, column -> false));

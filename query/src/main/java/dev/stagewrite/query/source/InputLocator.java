@@ -16,7 +16,9 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,16 +26,17 @@ import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what the locations of an input are: one Iceberg table, or files. Thread-safe. */
-final class InputLocator {
+public final class InputLocator {
   private static final Pattern METADATA_PATTERN =
       Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
 
   private final Environment environment;
   private final long startNanos = System.nanoTime();
+  private final Map<Map.Entry<String, List<Location>>, Supplier<Supplier<Content>>> startedInputs =
+      new ConcurrentHashMap<>();
 
   /** The metadata of an Iceberg table, or else at least one file that is not empty. */
   record Content(@Nullable TableMetadata metadata, List<ObjectInfo> files) {
@@ -45,14 +48,34 @@ final class InputLocator {
 
   /** What one location is: a table, else a file, else a prefix. */
   private record Probe(
-      Optional<ObjectInfo> file, Optional<TableMetadata> metadata, Supplier<Duration> staleness) {}
+      Optional<ObjectInfo> file,
+      Optional<Supplier<TableMetadata>> metadata,
+      Supplier<Duration> staleness) {}
 
   /** The staleness bound of listings counts from this call. */
-  InputLocator(Environment environment) {
+  public InputLocator(Environment environment) {
     this.environment = environment;
   }
 
+  /**
+   * Starts to probe and list inputs in the background. A table's version is read only when its
+   * input is opened, because a job that reads its own table must do so after it has read its base
+   * version.
+   */
+  public void startProbing(Map<String, List<Location>> locationsByName) {
+    locationsByName.forEach(
+        (name, locations) ->
+            startedInputs.put(
+                Map.entry(name, locations),
+                environment.parallelism().startTask(() -> probeInput(name, locations))));
+  }
+
   Content locateInput(String name, List<Location> givenLocations) {
+    Supplier<Supplier<Content>> started = startedInputs.remove(Map.entry(name, givenLocations));
+    return (started != null ? started.get() : probeInput(name, givenLocations)).get();
+  }
+
+  private Supplier<Content> probeInput(String name, List<Location> givenLocations) {
     List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     List<Probe> probes =
         environment.parallelism().map(givenLocations, given -> probeLocation(name, given));
@@ -60,14 +83,14 @@ final class InputLocator {
     for (int index = 0; index < locations.size(); index++) {
       Location location = locations.get(index);
       Probe probe = probes.get(index);
-      Optional<TableMetadata> metadata = probe.metadata();
+      Optional<Supplier<TableMetadata>> metadata = probe.metadata();
       if (metadata.isPresent()) {
         if (locations.size() > 1) {
           throw StagewriteException.ofInvalidInput(
               "Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own",
               name, location);
         }
-        return new Content(metadata.get(), List.of());
+        return () -> new Content(metadata.get().get(), List.of());
       }
       files.addAll(
           probe.file().map(List::of).orElseGet(() -> listFiles(name, location, probe.staleness())));
@@ -79,28 +102,20 @@ final class InputLocator {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has no columns: all files at %s are empty", name, locations);
     }
-    return new Content(null, List.copyOf(files));
+    return () -> new Content(null, List.copyOf(files));
   }
 
   private Probe probeLocation(String name, Location given) {
     Location location = given.removeTrailingSlash();
     ObjectStore store = environment.store();
     if (location.isCatalogTable()) {
-      LoadTableResponse response =
-          environment
-              .catalogs()
-              .getClient(location)
-              .findTable(location)
-              .orElseThrow(
-                  () ->
-                      StagewriteException.ofInvalidInput(
-                          "Input '%s' is the table %s, which its catalog does not have",
-                          name, location));
       return new Probe(
-          Optional.empty(), Optional.of(response.tableMetadata()), () -> Duration.ZERO);
+          Optional.empty(),
+          Optional.of(() -> loadCatalogTable(name, location)),
+          () -> Duration.ZERO);
     }
     boolean isProbablyPrefix = !location.isLocal() && !location.getName().contains(".");
-    Supplier<Optional<TableMetadata>> table =
+    Supplier<Optional<Supplier<TableMetadata>>> table =
         startRequest(isProbablyPrefix, () -> findMetadata(location));
     Supplier<Duration> staleness =
         startRequest(isProbablyPrefix, () -> store.getListingStaleness(location));
@@ -114,8 +129,22 @@ final class InputLocator {
         file,
         file.isEmpty()
             ? table.get()
-            : Optional.of(location).filter(InputLocator::isMetadata).map(this::readMetadata),
+            : Optional.of(location)
+                .filter(InputLocator::isMetadata)
+                .map(metadataFile -> () -> readMetadata(metadataFile)),
         staleness);
+  }
+
+  private TableMetadata loadCatalogTable(String name, Location location) {
+    return environment
+        .catalogs()
+        .getClient(location)
+        .findTable(location)
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Input '%s' is the table %s, which its catalog does not have", name, location))
+        .tableMetadata();
   }
 
   /** Returns the result of {@code request}, which starts at once if {@code isEager}. */
@@ -138,7 +167,7 @@ final class InputLocator {
     return METADATA_PATTERN.matcher(location.uri()).matches();
   }
 
-  private Optional<TableMetadata> findMetadata(Location location) {
+  private Optional<Supplier<TableMetadata>> findMetadata(Location location) {
     Table table = Table.at(environment, location);
     return environment
         .store()
@@ -146,9 +175,10 @@ final class InputLocator {
         .map(
             pointer -> {
               String hint = new String(pointer.content(), UTF_8);
-              return TableHead.parseNumber(hint).isPresent()
-                  ? table.loadHead().metadata()
-                  : readMetadata(resolveHint(table.getLayout(), hint.strip()));
+              return () ->
+                  TableHead.parseNumber(hint).isPresent()
+                      ? table.loadHead().metadata()
+                      : readMetadata(resolveHint(table.getLayout(), hint.strip()));
             });
   }
 

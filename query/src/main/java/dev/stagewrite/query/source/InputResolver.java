@@ -38,15 +38,16 @@ public final class InputResolver {
    * counts.
    */
   public InputResolver(Environment environment, Engine engine) {
-    this(environment, engine, Map.of(), ReadOptions.DEFAULT);
+    this(environment, new InputLocator(environment), engine, Map.of(), ReadOptions.DEFAULT);
   }
 
   /**
-   * As above, with the {@code KEY=VALUE} options of CSV inputs, by input name, and those of Parquet
-   * inputs.
+   * Takes a locator from the time of the submit, the {@code KEY=VALUE} options of CSV inputs, by
+   * input name, and those of Parquet inputs.
    */
   public InputResolver(
       Environment environment,
+      InputLocator locator,
       Engine engine,
       Map<String, List<String>> csvOptions,
       ReadOptions parquetOptions) {
@@ -54,7 +55,7 @@ public final class InputResolver {
     this.csvOptions = csvOptions;
     this.environment = environment;
     this.engine = engine;
-    this.locator = new InputLocator(environment);
+    this.locator = locator;
   }
 
   static String formatCsvAttachmentName(String inputName) {

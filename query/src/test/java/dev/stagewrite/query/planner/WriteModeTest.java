@@ -3,14 +3,21 @@ package dev.stagewrite.query.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.encoder.FileOptions;
+import java.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class WriteModeTest extends QueryTestBase {
@@ -35,6 +42,28 @@ class WriteModeTest extends QueryTestBase {
     assertThat(hasDeltaEncodings(Map.of())).isFalse();
     assertThatThrownBy(() -> hasDeltaEncodings(Map.of(key, "yes")))
         .hasMessageContaining("expected true or false");
+  }
+
+  @Test
+  void readsItsOwnTableAtBaseVersionThatFollowsTheProbe() {
+    Table table = runJob(createAppend("SELECT 1 AS id")).getTable();
+    QueryRequest request =
+        QueryRequest.of(
+            "copy", table.getLocation(), "FROM own", Map.of("own", List.of(table.getLocation())));
+    Environment sequential =
+        new Environment(
+            fixture.getStore(),
+            Clock.systemUTC(),
+            Sleeper.SYSTEM,
+            new Random(1),
+            Parallelism.SEQUENTIAL);
+    JobOpener.Planner planner = new QueryPlanner(sequential).startPlanning(request);
+    runJob(createAppend("SELECT 2 AS id"));
+
+    fixture.runJob(
+        new JobOpener(table).openDerivedJob("copy", request.toOptions(), planner).job(), 1);
+
+    fixture.assertSameRows(table, "SELECT unnest([1, 2]) AS id");
   }
 
   @Test

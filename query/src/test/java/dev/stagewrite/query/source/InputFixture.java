@@ -57,7 +57,9 @@ final class InputFixture implements AutoCloseable {
   InputFixture(Path root) {
     this.root = root;
     engine = new Engine(EngineSettings.of(root.resolve("scratch"), 1).withTimeZone("Asia/Kolkata"));
-    resolver = new InputResolver(environment, engine, csvOptions, ReadOptions.DEFAULT);
+    resolver =
+        new InputResolver(
+            environment, new InputLocator(environment), engine, csvOptions, ReadOptions.DEFAULT);
     fetcher =
         new InputFetcher(
             environment,
