@@ -11,10 +11,13 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.MemoryPool;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.execution.EngineCache;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,17 +33,26 @@ import org.jspecify.annotations.Nullable;
 final class RunnerCache {
   private static final int IDLE_ENTRY_LIMIT = 8;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Duration ENGINE_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * The idle engines with several threads, for stages of one batch, that fit beside the slots' own.
+   */
+  private static final int PARALLEL_ENGINE_COUNT = 2;
+
   private final Environment environment;
   private final RecordCache recordCache;
   private final EngineSettings engineSettings;
-  private final WarmEnginePool enginePool;
+  private final int slotCount;
+  private final EngineCache engineCache;
   private final MemoryPool memoryPool;
 
   /** Least recently used first. */
   private final Map<PlanKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   RunnerCache(Environment environment, Path scratchDirectory, long slotMemoryBytes, int slotCount) {
-    this.enginePool = new WarmEnginePool(slotCount);
+    this.slotCount = slotCount;
+    this.engineCache = new EngineCache(slotCount + PARALLEL_ENGINE_COUNT, Engine::new);
     this.memoryPool = new MemoryPool(slotCount);
     this.recordCache = new RecordCache(environment.store());
     this.environment = environment.withStore(recordCache);
@@ -89,7 +101,7 @@ final class RunnerCache {
         if (loadJob().getPlan().chunkHashes().size() == 1) {
           loadJob().readBatchInput(0, JsonNode.class);
         }
-        runner = new BatchRunner(loadJob(), engineSettings, enginePool::takeEngine, memoryPool);
+        runner = new BatchRunner(loadJob(), engineSettings, engineCache, memoryPool);
       }
       return runner;
     }
@@ -110,8 +122,9 @@ final class RunnerCache {
   }
 
   void prestartEngines() {
-    enginePool.requestEngines(engineSettings);
-    enginePool.refillPool();
+    for (int index = 0; index < slotCount; index++) {
+      engineCache.startEngine(engineSettings);
+    }
   }
 
   EngineSettings getEngineSettings() {
@@ -164,9 +177,9 @@ final class RunnerCache {
     }
     released.forEach(Entry::closeRunner);
     if (isStopping) {
-      enginePool.close();
-    } else if (!released.isEmpty()) {
-      enginePool.refillPool();
+      engineCache.close();
+    } else {
+      engineCache.replaceIdleEngines(ENGINE_IDLE_TIMEOUT);
     }
   }
 }

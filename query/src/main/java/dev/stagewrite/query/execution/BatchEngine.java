@@ -4,6 +4,7 @@ import dev.stagewrite.query.engine.BucketFunctions;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.guard.EngineGuards;
@@ -14,6 +15,7 @@ import dev.stagewrite.query.sink.ResultStream;
 import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,7 @@ final class BatchEngine implements AutoCloseable {
   private final EngineSettings settings;
   private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
+  private final Set<String> viewNames = new HashSet<>();
   private String optimizerSettings = "";
   private @Nullable ScanFunction scanFunction;
   private boolean hasBucketFunctions;
@@ -39,8 +42,8 @@ final class BatchEngine implements AutoCloseable {
   private @Nullable Preparation describedPreparation;
   private Set<Integer> enumIndexes = Set.of();
 
-  /** A query, the statements that create its views, and the columns of their table functions. */
-  record Preparation(List<String> statements, List<Object> signatures, String sql) {}
+  /** A query, the SQL of its views by name, and the columns of their table functions. */
+  record Preparation(Map<String, String> views, List<Object> signatures, String sql) {}
 
   BatchEngine(Engine engine, EngineSettings settings) {
     this.engine = engine;
@@ -92,12 +95,10 @@ final class BatchEngine implements AutoCloseable {
   }
 
   private void createViews(Preparation next) {
-    String statements = String.join("; ", next.statements());
-    registerFunctions(statements + next.sql());
+    registerFunctions(next.views().values() + next.sql());
     preparation = null;
-    if (!statements.isEmpty()) {
-      engine.execute(statements);
-    }
+    viewNames.addAll(next.views().keySet());
+    next.views().forEach((name, sql) -> engine.execute(Sql.formatView(name, sql)));
   }
 
   /** Returns the indexes of a query's ENUM columns. */
@@ -117,15 +118,29 @@ final class BatchEngine implements AutoCloseable {
 
   ResultStream prepareQuery(Preparation next) {
     if (query == null || !next.equals(preparation)) {
-      if (query != null) {
-        query.close();
-        query = null;
-      }
+      closeQuery();
       createViews(next);
       query = new ResultStream(engine, next.sql());
       preparation = next;
     }
     return query;
+  }
+
+  /** Removes the views, the types and the prepared query of the batches that it ran. */
+  void clearState() {
+    closeQuery();
+    viewNames.forEach(name -> engine.execute("DROP VIEW IF EXISTS " + Sql.quoteIdentifier(name)));
+    viewNames.clear();
+    describedPreparation = null;
+    rowTypes.values().forEach(RowType::close);
+    rowTypes.clear();
+  }
+
+  private void closeQuery() {
+    if (query != null) {
+      query.close();
+      query = null;
+    }
   }
 
   @Override

@@ -1,10 +1,11 @@
 package dev.stagewrite.query.execution;
 
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.sink.ResultStream;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchQuery {
   private final BatchEngine engine;
   private final Pass pass;
-  private final List<String> statements = new ArrayList<>();
+  private final Map<String, String> views = new LinkedHashMap<>();
   private final List<Object> signatures = new ArrayList<>();
   private @Nullable String enumType;
   private @Nullable DirectView directView;
@@ -43,7 +44,7 @@ final class BatchQuery {
   }
 
   void addView(String name, String sql) {
-    statements.add(Sql.formatView(name, sql));
+    views.put(name, sql);
   }
 
   void setDirectView(DirectView view) {
@@ -77,11 +78,11 @@ final class BatchQuery {
   Set<Integer> findEnumColumns(String sql) {
     return enumType == null
         ? Set.of()
-        : engine.findEnumColumns(new BatchEngine.Preparation(statements, signatures, sql));
+        : engine.findEnumColumns(new BatchEngine.Preparation(views, signatures, sql));
   }
 
   /** Creates the views and prepares {@code sql}, unless the engine's last batch had the same. */
   ResultStream prepareQuery(String sql) {
-    return engine.prepareQuery(new BatchEngine.Preparation(statements, signatures, sql));
+    return engine.prepareQuery(new BatchEngine.Preparation(views, signatures, sql));
   }
 }

@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,36 +52,34 @@ public final class BatchRunner implements AutoCloseable {
    * Keeps local files below {@code scratchRoot}, and gives each engine the default memory limit.
    */
   public BatchRunner(Job job, Path scratchRoot) {
-    this(job, EngineSettings.of(scratchRoot, 1), Engine::new);
+    this(job, EngineSettings.of(scratchRoot, 1));
   }
 
   /**
    * Keeps local files below {@code scratchRoot}; an engine spills above {@code memoryLimitBytes}.
    */
   public BatchRunner(Job job, Path scratchRoot, long memoryLimitBytes) {
-    this(
-        job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes), Engine::new);
+    this(job, EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(memoryLimitBytes));
   }
 
   /** Has a slot with {@code settings} for each processor. */
-  public BatchRunner(
-      Job job, EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
-    this(job, settings, engineFactory, new MemoryPool(Runtime.getRuntime().availableProcessors()));
+  private BatchRunner(Job job, EngineSettings settings) {
+    this(
+        job,
+        settings,
+        new EngineCache(0, Engine::new),
+        new MemoryPool(Runtime.getRuntime().availableProcessors()));
   }
 
   /**
    * Creates a runner.
    *
    * @param settings those of one slot's engine
-   * @param engineFactory is called concurrently, also with more threads or memory than in {@code
-   *     settings}
+   * @param engineCache provides the engines, and gets them back when the runner is closed
    * @param memoryPool is shared by all runners of the process
    */
   public BatchRunner(
-      Job job,
-      EngineSettings settings,
-      Function<EngineSettings, Engine> engineFactory,
-      MemoryPool memoryPool) {
+      Job job, EngineSettings settings, EngineCache engineCache, MemoryPool memoryPool) {
     this.job = job;
     this.stages = new JobStages(job);
     this.plan = stages.getPlan();
@@ -95,7 +92,7 @@ public final class BatchRunner implements AutoCloseable {
           EngineVersion.CURRENT,
           Job.RESTART_ADVICE);
     }
-    this.engines = new EnginePool(plan.session(), settings, engineFactory);
+    this.engines = new EnginePool(plan.session(), settings, engineCache);
     this.memoryPool = memoryPool;
     this.reductions = new ReductionTracker(plan.sizing().slotCount());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());

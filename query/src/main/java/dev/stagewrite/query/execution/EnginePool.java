@@ -1,11 +1,9 @@
 package dev.stagewrite.query.execution;
 
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.plan.Session;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Function;
 
 /** The engines of one job, which all its stages share. Thread-safe. */
 final class EnginePool implements AutoCloseable {
@@ -14,16 +12,13 @@ final class EnginePool implements AutoCloseable {
 
   private final Session session;
   private final EngineSettings slotSettings;
-  private final Function<EngineSettings, Engine> engineFactory;
+  private final EngineCache cache;
   private final Deque<BatchEngine> idleEngines = new ConcurrentLinkedDeque<>();
 
-  EnginePool(
-      Session session,
-      EngineSettings slotSettings,
-      Function<EngineSettings, Engine> engineFactory) {
+  EnginePool(Session session, EngineSettings slotSettings, EngineCache cache) {
     this.session = session;
-    this.slotSettings = slotSettings;
-    this.engineFactory = engineFactory;
+    this.slotSettings = slotSettings.withTimeZone(session.timeZone());
+    this.cache = cache;
   }
 
   /**
@@ -39,14 +34,24 @@ final class EnginePool implements AutoCloseable {
                 (int)
                     Math.max(1, Math.min(threadCount, memoryBytes / MINIMUM_THREAD_MEMORY_BYTES)));
     BatchEngine idleEngine = settings.equals(slotSettings) ? idleEngines.poll() : null;
-    return idleEngine != null
-        ? idleEngine
-        : new BatchEngine(session.openEngine(settings, engineFactory), settings);
+    if (idleEngine != null) {
+      return idleEngine;
+    }
+    BatchEngine engine = cache.takeEngine(settings);
+    try {
+      session.defineClock(engine.getEngine());
+    } catch (RuntimeException e) {
+      engine.close();
+      throw e;
+    }
+    return engine;
   }
 
   void releaseEngine(BatchEngine engine) {
     if (engine.getSettings().equals(slotSettings)) {
       idleEngines.push(engine);
+    } else if (engine.getSettings().memoryLimitBytes() == slotSettings.memoryLimitBytes()) {
+      cache.returnEngine(engine);
     } else {
       engine.close();
     }
@@ -54,6 +59,6 @@ final class EnginePool implements AutoCloseable {
 
   @Override
   public void close() {
-    idleEngines.forEach(BatchEngine::close);
+    idleEngines.forEach(cache::returnEngine);
   }
 }

@@ -14,6 +14,19 @@ import java.util.function.Function;
  * @param nowMillis the value of {@code now()}, in milliseconds since the epoch
  */
 public record Session(String timeZone, long nowMillis) {
+  private static final String CLOCK_MACROS =
+      """
+      CREATE MACRO now() AS stagewrite_now();
+      CREATE MACRO get_current_timestamp() AS stagewrite_now();
+      CREATE MACRO transaction_timestamp() AS stagewrite_now();
+      CREATE MACRO "current_date"() AS CAST(stagewrite_now() AS DATE);
+      CREATE MACRO today() AS CAST(stagewrite_now() AS DATE);
+      CREATE MACRO get_current_time() AS CAST(stagewrite_now() AS TIMETZ);
+      CREATE MACRO current_localtimestamp() AS CAST(stagewrite_now() AS TIMESTAMP);
+      CREATE MACRO current_localtime() AS CAST(CAST(stagewrite_now() AS TIMESTAMP) AS TIME);
+      CREATE MACRO age(a) AS system.main.age(CAST(stagewrite_now() AS DATE), a), (a, b) AS system.main.age(a, b)
+      """;
+
   /** Starts an engine with default resources and these settings. */
   public Engine openEngine(Path scratchRoot, int threadCount) {
     return openEngine(EngineSettings.of(scratchRoot, threadCount));
@@ -21,15 +34,15 @@ public record Session(String timeZone, long nowMillis) {
 
   /** Starts an engine in this time zone, in which macros hide the functions that read the clock. */
   public Engine openEngine(EngineSettings settings) {
-    return openEngine(settings, Engine::new);
+    return openEngine(settings.withTimeZone(timeZone), Engine::new);
   }
 
-  /** As {@link #openEngine(EngineSettings)}, with an unused engine from {@code engineFactory}. */
-  public Engine openEngine(
+  private Engine openEngine(
       EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
-    Engine engine = engineFactory.apply(settings.withTimeZone(timeZone));
+    Engine engine = engineFactory.apply(settings);
     try {
       defineClock(engine);
+      engine.execute(CLOCK_MACROS);
       return engine;
     } catch (StagewriteException e) {
       engine.close();
@@ -37,21 +50,16 @@ public record Session(String timeZone, long nowMillis) {
     }
   }
 
-  /** Makes the functions that read the clock return {@code nowMillis}. */
+  /** Starts an engine for later sessions of its time zone, which must call {@link #defineClock}. */
+  public static Engine startEngine(
+      EngineSettings settings, Function<EngineSettings, Engine> engineFactory) {
+    return new Session(settings.timeZone(), 0).openEngine(settings, engineFactory);
+  }
+
+  /** Makes the functions that read the clock return {@code nowMillis}, in a session's engine. */
   public void defineClock(Engine engine) {
-    String now = "TIMESTAMPTZ " + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis));
     engine.execute(
-        """
-          CREATE OR REPLACE MACRO now() AS $now;
-          CREATE OR REPLACE MACRO get_current_timestamp() AS $now;
-          CREATE OR REPLACE MACRO transaction_timestamp() AS $now;
-          CREATE OR REPLACE MACRO "current_date"() AS CAST($now AS DATE);
-          CREATE OR REPLACE MACRO today() AS CAST($now AS DATE);
-          CREATE OR REPLACE MACRO get_current_time() AS CAST($now AS TIMETZ);
-          CREATE OR REPLACE MACRO current_localtimestamp() AS CAST($now AS TIMESTAMP);
-          CREATE OR REPLACE MACRO current_localtime() AS CAST(CAST($now AS TIMESTAMP) AS TIME);
-          CREATE OR REPLACE MACRO age(a) AS system.main.age(CAST($now AS DATE), a), (a, b) AS system.main.age(a, b)
-          """
-            .replace("$now", now));
+        "CREATE OR REPLACE MACRO stagewrite_now() AS TIMESTAMPTZ "
+            + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis)));
   }
 }

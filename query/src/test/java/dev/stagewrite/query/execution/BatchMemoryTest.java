@@ -53,10 +53,12 @@ class BatchMemoryTest {
         new BatchRunner(
             job,
             EngineSettings.of(directory, 1).withMemoryLimitBytes(slotBytes),
-            settings -> {
-              usedSettings.add(settings);
-              return new Engine(settings);
-            },
+            new EngineCache(
+                0,
+                settings -> {
+                  usedSettings.add(settings);
+                  return new Engine(settings);
+                }),
             new MemoryPool(8))) {
       JobRunner.runBatches(runner, JobRunner.resolveBatches(job, result));
     }
