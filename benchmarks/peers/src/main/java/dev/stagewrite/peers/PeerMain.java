@@ -11,9 +11,12 @@ import java.io.InputStreamReader;
 import java.util.Map;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.spark.Spark3Util;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Runs one write for each JSON line on standard input, and answers with a line on standard output.
@@ -98,8 +101,7 @@ public final class PeerMain {
               .metadataFileLocation());
     }
     request.get("settings").fieldNames().forEachRemaining(spark.conf()::unset);
-    // Lets Spark delete this write's shuffle files now, not during another engine's run.
-    System.gc();
+    releaseResources(spark);
     return result;
   }
 
@@ -118,8 +120,19 @@ public final class PeerMain {
     HasTableOperations table =
         (HasTableOperations)
             Spark3Util.loadIcebergTable(spark, request.get("tableName").textValue());
-    System.gc();
+    releaseResources(spark);
     return result.put("metadataFile", table.operations().refresh().metadataFileLocation());
+  }
+
+  /** Spark's cleaner would keep the last write's shuffle files until the next write has ended. */
+  private static void releaseResources(SparkSession spark) {
+    SparkContext context = spark.sparkContext();
+    MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) context.env().mapOutputTracker();
+    for (Object shuffleId :
+        CollectionConverters.asJava(tracker.shuffleStatuses().keys().toList())) {
+      context.cleaner().get().doCleanupShuffle((Integer) shuffleId, /* blocking= */ true);
+    }
+    System.gc();
   }
 
   private static void registerInputs(SparkSession spark, JsonNode request) {
