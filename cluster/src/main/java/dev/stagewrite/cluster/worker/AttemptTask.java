@@ -13,6 +13,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.exchange.ExchangeLostException;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.RunnableBatch;
 import dev.stagewrite.query.inspect.VerificationBatch;
@@ -120,6 +121,9 @@ final class AttemptTask {
         listener.accept(
             Event.of(
                 new WorkerMessage.Report(assignment.id(), fragment, null, false, replacement)));
+      } catch (ExchangeLostException e) {
+        entry.retainRunner();
+        throw e;
       }
     } catch (RuntimeException | Error e) {
       sendReport(null, Failure.of(e), false);

@@ -14,6 +14,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.MemoryPool;
+import dev.stagewrite.query.exchange.ExchangeFetcher;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.EngineCache;
 import java.nio.file.Path;
@@ -69,6 +70,7 @@ final class RunnerCache {
     private int useCount;
     private long lastUseNanos;
     private boolean hasEnded;
+    private long retainedUntilNanos = System.nanoTime();
 
     private Entry(PlanKey plan) {
       this.plan = plan;
@@ -104,6 +106,13 @@ final class RunnerCache {
         runner = new BatchRunner(loadJob(), engineSettings, engineCache, memoryPool);
       }
       return runner;
+    }
+
+    /** Keeps the runner, and the input that it has fetched for a batch that waits for lost data. */
+    void retainRunner() {
+      synchronized (RunnerCache.this) {
+        retainedUntilNanos = System.nanoTime() + ExchangeFetcher.RETENTION.toNanos();
+      }
     }
 
     private synchronized void closeRunner() {
@@ -169,7 +178,8 @@ final class RunnerCache {
         if (isStopping
             || entry.hasEnded
             || idleEntries.size() - released.size() > IDLE_ENTRY_LIMIT
-            || System.nanoTime() - entry.lastUseNanos > IDLE_TIMEOUT_NANOS) {
+            || (System.nanoTime() - entry.lastUseNanos > IDLE_TIMEOUT_NANOS
+                && System.nanoTime() - entry.retainedUntilNanos > 0)) {
           entries.remove(entry.plan);
           released.add(entry);
         }

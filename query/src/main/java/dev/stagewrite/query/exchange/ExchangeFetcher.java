@@ -26,7 +26,7 @@ public final class ExchangeFetcher implements AutoCloseable {
   static final int REQUEST_CONCURRENCY = 16;
 
   /** How long a fetch is kept for the next attempt of its batch, which may run elsewhere. */
-  private static final Duration RETENTION = Duration.ofMinutes(5);
+  public static final Duration RETENTION = Duration.ofMinutes(5);
 
   private record FetchKey(ExchangeSource source, ExchangeRange range) {}
 
