@@ -1,6 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.input.InputFile;
@@ -9,6 +8,8 @@ import dev.stagewrite.query.plan.BatchInput;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.ExpressionFactory;
@@ -18,15 +19,19 @@ import dev.stagewrite.query.relation.JoinKey;
 import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.Window;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plans a window of which only rank 1 is kept. It ranks only the keys and positions of wide rows,
@@ -74,13 +79,7 @@ final class DeduplicationPlanner {
     }
     String number = factory.createColumn();
     boolean keepsMostRows = keepsMostRows(window, grouped);
-    Operator ranked =
-        new Filter(
-            window.mapInputs(unused -> numberRows(grouped.root(), number)),
-            List.of(
-                Expression.of(
-                    keepsMostRows ? "%s > 1" : "%s = 1",
-                    Expression.ofColumn(getRankColumn(window)))));
+    Operator ranked = filterByRank(window, numberRows(grouped.root(), number), keepsMostRows);
     return grouped.withRoot(selectByNumber(window, grouped.root(), ranked, number, keepsMostRows));
   }
 
@@ -120,43 +119,39 @@ final class DeduplicationPlanner {
     keys = keys.addOperator(numberRows(keys.root(), number));
     keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
 
-    String isFirst = factory.createColumn();
-    Subplan ranked = markFirstRanks(window, keys, number, isFirst);
     boolean keepsMostRows = keepsMostRows(window, input);
     Subplan positions =
         exchanges.exchangeRows(
-            filterRows(
-                    ranked,
-                    Expression.of(keepsMostRows ? "(NOT %s)" : "%s", Expression.ofColumn(isFirst)))
+            exchangeAndRank(window, keys, number, keepsMostRows)
                 .selectColumns(List.of(splitId, number), Map.of()),
             ReadMode.BY_SPLIT,
             List.of(splitId));
-    Subplan ownPositions =
-        filterRows(positions, Expression.of("%s = %s", Expression.ofColumn(splitId), SPLIT_ID));
+    Operator ownPositions = filterRows(positions.root(), "%s = " + SPLIT_ID.getSql(), splitId);
 
     Subplan rows = assignBatches(input, addRanges(splits, positions.sources().get(0).viewName()));
     List<Source> sources = new ArrayList<>(rows.sources());
     sources.addAll(positions.sources());
     return new Subplan(
-        selectByNumber(window, rows.root(), ownPositions.root(), number, keepsMostRows),
+        selectByNumber(window, rows.root(), ownPositions, number, keepsMostRows),
         sources,
         Map.of(),
         input.estimate(),
         List.of());
   }
 
-  /** Exchanges {@code keys}, and adds the column {@code isFirst}: whether the row has rank 1. */
-  private Subplan markFirstRanks(Window window, Subplan keys, String number, String isFirst) {
-    Expression rank = Expression.ofColumn(getRankColumn(window));
-    List<String> columns = keys.root().listColumns();
+  /**
+   * Exchanges {@code keys}, and returns the rows of rank 1, or with {@code selectsOutranked} the
+   * others.
+   */
+  private Subplan exchangeAndRank(
+      Window window, Subplan keys, String number, boolean selectsOutranked) {
     if (!exchanges.isReductionUseful(keys, window.keys())) {
-      return exchanges
-          .partitionRows(keys, window.keys())
-          .addOperator(window)
-          .selectColumns(columns, Map.of(isFirst, Expression.of("(%s = 1)", rank)));
+      Subplan exchanged = exchanges.partitionRows(keys, window.keys());
+      return exchanged.withRoot(filterExchangedByRank(window, exchanged.root(), selectsOutranked));
     }
     // A row that is outranked in its own split gets a salt above 0, which spreads a frequent key.
     String salt = factory.createColumn();
+    List<String> columns = keys.root().listColumns();
     Subplan salted =
         keys.addOperator(window)
             .selectColumns(
@@ -164,26 +159,63 @@ final class DeduplicationPlanner {
                 Map.of(
                     salt,
                     Expression.of(
-                        "CASE WHEN %s > 1 THEN %s ELSE 0 END", rank, Expression.ofColumn(number))));
-    List<String> saltedKeys = Operator.mergeColumns(window.keys(), List.of(salt));
+                        "CASE WHEN %s > 1 THEN %s ELSE 0 END",
+                        Expression.ofColumn(getRankColumn(window)), Expression.ofColumn(number))));
     Subplan exchanged =
         exchanges.exchangeReducedRows(
             keys,
             salted,
-            saltedKeys,
+            Operator.mergeColumns(window.keys(), List.of(salt)),
             new Project(keys.root(), columns, Map.of(salt, Expression.of("CAST(0 AS BIGINT)"))));
-    JsonNode call = window.listExpressions().iterator().next().getTree().deepCopy();
-    call.withArrayProperty("partitions").add(Expression.ofColumn(salt).getTree());
-    return exchanged
-        .addOperator(
-            new Window(
-                exchanged.root(),
-                saltedKeys,
-                Map.of(getRankColumn(window), factory.createExpression(call)),
-                List.of()))
-        .selectColumns(
-            columns,
-            Map.of(isFirst, Expression.of("(%s = 1 AND %s = 0)", rank, Expression.ofColumn(salt))));
+    Operator ranked =
+        filterExchangedByRank(
+            window, filterRows(exchanged.root(), "%s = 0", salt), selectsOutranked);
+    return exchanged.withRoot(
+        selectsOutranked
+            ? new SetOperation(
+                "UNION ALL",
+                Stream.of(ranked, filterRows(exchanged.root(), "%s > 0", salt))
+                    .map(branch -> new Relation(branch, columns, List.of()))
+                    .toList(),
+                columns)
+            : ranked);
+  }
+
+  /** Only a row whose key is repeated can be outranked, so no other row is sorted. */
+  private Operator filterExchangedByRank(Window window, Operator rows, boolean selectsOutranked) {
+    if (!selectsOutranked) {
+      return filterByRank(window, rows, false);
+    }
+    Expression hash =
+        Expression.of(
+            "hash(" + String.join(", ", Collections.nCopies(window.keys().size(), "%s")) + ")",
+            window.keys().stream().map(Expression::ofColumn).toArray(Expression[]::new));
+    JoinKey hashes = new JoinKey(factory.createColumn(), JoinKey.EQUAL, factory.createColumn());
+    String count = factory.createColumn();
+    Operator counts =
+        new Aggregate(
+            new Project(rows, List.of(), Map.of(hashes.rightColumn(), hash)),
+            List.of(hashes.rightColumn()),
+            Map.of(count, AggregateCall.of("count_star")),
+            List.of());
+    return filterByRank(
+        window,
+        new Join(
+            JoinType.SEMI,
+            false,
+            Project.addColumns(rows, Map.of(hashes.leftColumn(), hash)),
+            filterRows(counts, "%s > 1", count),
+            List.of(hashes),
+            List.of(),
+            null),
+        true);
+  }
+
+  private static Operator filterByRank(Window window, Operator rows, boolean selectsOutranked) {
+    return filterRows(
+        window.mapInputs(unused -> rows),
+        selectsOutranked ? "%s > 1" : "%s = 1",
+        getRankColumn(window));
   }
 
   /** Returns one batch for each split, whose id is its index. */
@@ -258,8 +290,8 @@ final class DeduplicationPlanner {
             });
   }
 
-  private static Subplan filterRows(Subplan rows, Expression condition) {
-    return rows.addOperator(new Filter(rows.root(), List.of(condition)));
+  private static Operator filterRows(Operator rows, String template, String column) {
+    return new Filter(rows, List.of(Expression.of(template, Expression.ofColumn(column))));
   }
 
   /**
