@@ -6,6 +6,7 @@ import dev.stagewrite.query.relation.Distinct;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.relation.Operator;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class AggregatePlanner {
   /** With more rows in each group, one batch for each group leaves slots idle or overloaded. */
   private static final double LARGE_GROUP_ROW_COUNT = 1_000;
 
+  /** With this many, a bucket of the largest possible group is half a batch. */
+  private static final int BUCKETS_PER_BATCH = 2;
+
   private final ExpressionFactory factory;
   private final ExchangePlanner exchanges;
 
@@ -35,11 +39,9 @@ final class AggregatePlanner {
     Optional<SplitAggregate> split =
         SplitAggregate.splitCalls(factory, aggregate.calls())
             .filter(unused -> aggregate.inputOrder().isEmpty());
-    boolean hasLargeGroups =
-        input.estimate().unfilteredRowCount()
-            > LARGE_GROUP_ROW_COUNT * input.estimate().countGroups(keys);
+
     Optional<Subplan> grouped =
-        exchanges.findGrouped(input, keys, split.isEmpty() || !hasLargeGroups);
+        exchanges.findGrouped(input, keys, split.isEmpty() || !hasLargeGroups(input, keys));
     if (grouped.isPresent()) {
       return grouped.get().addOperator(aggregate);
     }
@@ -61,9 +63,14 @@ final class AggregatePlanner {
 
   private Subplan planPhases(SplitAggregate split, List<String> keys, Subplan input) {
     Subplan partial = input.addOperator(split.createPartialPhase(input.root(), keys));
-    Subplan exchanged =
+    return mergePhases(
+        split,
+        keys,
         exchanges.exchangeReducedRows(
-            input, partial, keys, split.createUnreducedPhase(input.root(), keys));
+            input, partial, keys, split.createUnreducedPhase(input.root(), keys)));
+  }
+
+  private static Subplan mergePhases(SplitAggregate split, List<String> keys, Subplan exchanged) {
     return exchanged
         .addOperator(split.createMergePhase(exchanged.root(), keys))
         .selectColumns(keys, split.getResults());
@@ -122,15 +129,64 @@ final class AggregatePlanner {
       calls.forEach(
           (column, call) -> split.addMerge(column, AggregateCall.of(call.name(), argument), "%s"));
     }
-    rows = rows.selectColumns(rows.root().listColumns(), arguments);
-    Subplan values =
-        planAggregate(
-            split.createPartialPhase(
-                rows.root(), Operator.mergeColumns(aggregate.keys(), arguments.keySet())),
-            rows);
+
+    List<String> keys = aggregate.keys();
+    Aggregate byValue =
+        split.createPartialPhase(rows.root(), Operator.mergeColumns(keys, arguments.keySet()));
+    rows =
+        rows.selectColumns(
+            Operator.mergeColumns(keys, Expression.listColumns(byValue.listExpressions())),
+            arguments);
     return Optional.of(
-        planAggregate(split.createMergePhase(values.root(), aggregate.keys()), values)
-            .selectColumns(aggregate.keys(), split.getResults()));
+        planNestedAggregates(byValue, split.createMergePhase(byValue, keys), rows)
+            .selectColumns(keys, split.getResults()));
+  }
+
+  /**
+   * Returns {@code outer} over {@code inner}, which has more keys. If the further keys were hashed
+   * whole, each pass of each batch could return every outer group. So a few buckets of them stand
+   * in, which still spread a large group.
+   */
+  private Subplan planNestedAggregates(Aggregate inner, Aggregate outer, Subplan rows) {
+    List<String> values = inner.keys().stream().filter(key -> !outer.keys().contains(key)).toList();
+    // A value with numeric bounds has no collation and one type, so equal values have one hash.
+    boolean usesBuckets =
+        values.size() == 1
+            && rows.estimate().getColumn(values.get(0)).range().lower() instanceof BigDecimal
+            && !hasLargeGroups(rows, outer.keys())
+            && !exchanges.isReductionUseful(rows, inner.keys())
+            && exchanges.findGrouped(rows, inner.keys(), true).isEmpty();
+    if (!usesBuckets) {
+      return planAggregate(outer, planAggregate(inner, rows));
+    }
+    String bucket = factory.createColumn();
+    long bucketCount = (long) (BUCKETS_PER_BATCH * exchanges.countBatches(rows));
+    Subplan groups =
+        exchanges
+            .partitionRows(
+                rows.selectColumns(
+                    rows.root().listColumns(),
+                    Map.of(
+                        bucket,
+                        Expression.of(
+                            "CAST(hash(%s) %% " + bucketCount + " AS INTEGER)",
+                            Expression.ofColumn(values.get(0))))),
+                Operator.mergeColumns(outer.keys(), List.of(bucket)))
+            .addOperator(inner);
+    SplitAggregate split = SplitAggregate.splitCalls(factory, outer.calls()).orElseThrow();
+    return mergePhases(
+        split,
+        outer.keys(),
+        exchanges.exchangeReducedRows(
+            groups,
+            groups.addOperator(split.createPartialPhase(groups.root(), outer.keys())),
+            outer.keys(),
+            null));
+  }
+
+  private static boolean hasLargeGroups(Subplan input, List<String> keys) {
+    return input.estimate().unfilteredRowCount()
+        > LARGE_GROUP_ROW_COUNT * input.estimate().countGroups(keys);
   }
 
   /** Returns {@code distinct} over {@code input}. */

@@ -184,7 +184,7 @@ class GraphShapeTest {
     1 | SELECT v FROM e WHERE t >= now() - INTERVAL 1 DAY
     1 | SELECT v FROM e WHERE s = 'it''s'
     0 | SELECT v FROM e WHERE s COLLATE nocase = 'a'
-    0 | SELECT w FROM r LEFT JOIN e USING (k) WHERE v IS NULL
+    0 | SELECT w FROM r LEFT JOIN e USING (t) WHERE v IS NULL
     0 | SELECT w FROM r ASOF JOIN e ON r.t >= e.t WHERE v = 1
     0 | FROM (SELECT v, rank() OVER (PARTITION BY k ORDER BY t) FROM e) WHERE v = 1
     0 | FROM (SELECT v FROM e ORDER BY k LIMIT 5) WHERE v = 1
@@ -209,6 +209,20 @@ class GraphShapeTest {
           .asString()
           .contains("anti join");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(DISTINCT v)",
+        "sum(DISTINCT v), avg(v), sum(d), count(*) FILTER (k > 2), arg_max(s, id)"
+      })
+  void distinctCallOfManyGroupsIsExchangedByBuckets(String calls) {
+    String sql =
+        "SELECT id % 500, s, " + calls + " FROM (FROM e UNION ALL FROM e WHERE k < 3) GROUP BY ALL";
+
+    assertThat(fixture.runAndCompare(fixture.createRequest(sql), 1).stages().get(0).sql())
+        .contains("hash(");
   }
 
   @Test
