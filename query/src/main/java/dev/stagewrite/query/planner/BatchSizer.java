@@ -34,7 +34,7 @@ public final class BatchSizer {
   private static final double PRODUCER_OVERHEAD_BYTES = 1_500_000;
 
   /** The cost of adding one row to a hash table, in the same unit. */
-  private static final double HASHED_ROW_BYTES = 4;
+  private static final double HASHED_ROW_BYTES = 32;
 
   /** The cost of one consumer's request, in the same unit. */
   private static final double REQUEST_BYTES = 64_000;

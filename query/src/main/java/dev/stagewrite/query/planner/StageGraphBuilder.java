@@ -349,8 +349,14 @@ final class StageGraphBuilder {
     // A common subplan would be held in memory.
     // The rewriter turns avg() into a division, whose last digit can differ from that of two
     // phases.
+    // Compressed keys are no longer dictionary vectors, which an aggregate hashes once for each
+    // entry.
     return Stream.concat(
-            Stream.of("join_order", "common_subplan", "aggregate_function_rewriter"),
+            Stream.of(
+                "join_order",
+                "common_subplan",
+                "aggregate_function_rewriter",
+                "compressed_materialization"),
             hasLongList ? Stream.empty() : Stream.of("in_clause"))
         .toList();
   }
