@@ -132,7 +132,7 @@ public final class Estimator {
     double equalFraction =
         Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DEFAULT_SELECTIVITY;
     return switch (PlanJson.getType(tree)) {
-      case "COMPARE_EQUAL" -> equalFraction;
+      case "COMPARE_EQUAL" -> operand.equals(tree.path("right")) ? 1 : equalFraction;
       case "COMPARE_IN" -> Math.min(1, equalFraction * (tree.path("children").size() - 1));
       case "COMPARE_NOTEQUAL", "COMPARE_NOT_IN", "OPERATOR_IS_NOT_NULL", "OPERATOR_NOT" -> 1;
       default -> DEFAULT_SELECTIVITY;

@@ -65,7 +65,7 @@ final class JoinFilterPlanner {
           .keyColumns()
           .forEach(
               key ->
-                  traceColumn(subplan.root(), key, scan)
+                  traceColumn(subplan.root(), key, scan.viewName())
                       .ifPresent(column -> keyColumns.put(key, column)));
     }
     List<JoinFilter> filters = new ArrayList<>();
@@ -98,7 +98,7 @@ final class JoinFilterPlanner {
     List<JoinFilter> filters = new ArrayList<>();
     for (JoinKey key : join.keys()) {
       List<String> buildKey = List.of(key.getColumn(!isProbeLeft));
-      traceColumn(join.getInput(isProbeLeft), key.getColumn(isProbeLeft), scan)
+      traceColumn(join.getInput(isProbeLeft), key.getColumn(isProbeLeft), scan.viewName())
           .filter(column -> key.comparison().equals(JoinKey.EQUAL))
           .ifPresent(
               column ->
@@ -113,33 +113,33 @@ final class JoinFilterPlanner {
   }
 
   /**
-   * Returns the column of {@code scan} that {@code column} copies, if removing rows of the scan
+   * Returns the column of {@code viewName} that {@code column} copies, if removing rows of the scan
    * removes only rows with their values from the result of {@code operator}, and changes no other.
    */
-  private static Optional<String> traceColumn(Operator operator, String column, ScanSource scan) {
-    if (operator instanceof Scan read && read.sourceName().equals(scan.viewName())) {
+  static Optional<String> traceColumn(Operator operator, String column, String viewName) {
+    if (operator instanceof Scan read && read.sourceName().equals(viewName)) {
       return Optional.ofNullable(read.sourceColumns().get(column));
     } else if (operator instanceof Filter filter) {
-      return traceColumn(filter.input(), column, scan);
+      return traceColumn(filter.input(), column, viewName);
     } else if (operator instanceof Project project) {
       return Optional.ofNullable(
               project.items().containsKey(column)
                   ? project.listCopiedColumns().get(column)
                   : column)
-          .flatMap(name -> traceColumn(project.input(), name, scan));
+          .flatMap(name -> traceColumn(project.input(), name, viewName));
     } else if (operator instanceof Join join && !join.isAsOf()) {
       return Stream.of(true, false)
           .filter(
               isLeft ->
                   join.type().canDivideSide(isLeft)
                       && join.getInput(isLeft).listColumns().contains(column))
-          .flatMap(isLeft -> traceColumn(join.getInput(isLeft), column, scan).stream())
+          .flatMap(isLeft -> traceColumn(join.getInput(isLeft), column, viewName).stream())
           .findFirst();
     }
     return Optional.empty();
   }
 
-  private static List<String> listViews(Operator root) {
+  static List<String> listViews(Operator root) {
     return root.streamOperators()
         .filter(Scan.class::isInstance)
         .map(operator -> ((Scan) operator).sourceName())

@@ -26,6 +26,7 @@ final class JoinPlanner {
   private final ExpressionFactory factory;
   private final ExchangePlanner exchanges;
   private final AggregatePlanner aggregates;
+  private final KeyBoundsPruner pruner;
   private final PlannerSettings settings;
 
   /**
@@ -70,7 +71,9 @@ final class JoinPlanner {
       ExpressionFactory factory,
       ExchangePlanner exchanges,
       AggregatePlanner aggregates,
+      KeyBoundsPruner pruner,
       PlannerSettings settings) {
+    this.pruner = pruner;
     this.factory = factory;
     this.exchanges = exchanges;
     this.aggregates = aggregates;
@@ -111,7 +114,26 @@ final class JoinPlanner {
     if (join.type() == JoinType.MARK && !sides.keys().get(0).isNullSafe()) {
       return planNullAwareMark(written);
     }
-    return planByInputLayout(sides).orElseGet(() -> planPartitioned(sides));
+    Sides pruned = pruneProbe(pruneProbe(sides).swapRoles()).swapRoles();
+    return planByInputLayout(pruned).orElseGet(() -> planPartitioned(pruned));
+  }
+
+  private Sides pruneProbe(Sides sides) {
+    if (sides.join().type().needsUnmatchedRows(sides.isProbeLeft())) {
+      return sides;
+    }
+    Subplan probe = sides.probe();
+    for (JoinKey key : sides.keys()) {
+      if (!key.isNullSafe()) {
+        probe =
+            pruner.pruneScan(
+                probe,
+                key.getColumn(sides.isProbeLeft()),
+                sides.build(),
+                key.getColumn(!sides.isProbeLeft()));
+      }
+    }
+    return sides.withInputs(probe, sides.build());
   }
 
   private Subplan reduceSide(Join join, boolean isLeft, Subplan side) {

@@ -189,6 +189,10 @@ final class ScanDivider {
                     .map(batches -> new KeyDivision(keyColumns, "key ranges", batches)));
   }
 
+  static boolean isIntegerColumn(Source.InputScan scan, String column) {
+    return RANGE_KEY_TYPES.contains(new KeyedScan(scan, column).getType());
+  }
+
   private record KeyedScan(Source.InputScan scan, String column) {
     Optional<FileBucket> findBucket(InputFile file) {
       return scan.source().findBucket(file, column);
@@ -310,6 +314,13 @@ final class ScanDivider {
                     ? KeyRangePlanner.splitTail(ranges, rowGroups, sizing.slotCount() / 2)
                     : ranges)
         .map(ranges -> ranges.stream().map(range -> describeRange(scans, range)).toList());
+  }
+
+  /**
+   * Returns the bounds of an integer column in all rows of {@code scan}; empty if some are unknown.
+   */
+  Optional<List<KeyStatistics.RowGroupKeys>> readAllBounds(Source.InputScan scan, String column) {
+    return readAllBounds(new KeyedScan(scan, column));
   }
 
   private Optional<List<KeyStatistics.RowGroupKeys>> readAllBounds(KeyedScan keyed) {

@@ -3,8 +3,11 @@ package dev.stagewrite.query.planner;
 import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.InputSource;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view that a {@link Subplan} reads. */
@@ -43,6 +46,21 @@ sealed interface Source {
 
     InputScan withColumns(Set<String> newColumns) {
       return new InputScan(viewName, mode, source, input, newColumns, estimate, division);
+    }
+
+    /** Returns a scan that may also skip the rows that fail one of {@code filters}. */
+    InputScan addFilters(List<InputFilter> filters) {
+      PinnedInput pruned =
+          source.pinInput(Stream.concat(input.filters().stream(), filters.stream()).toList());
+      return new InputScan(
+          viewName,
+          mode,
+          source,
+          pruned,
+          columns,
+          estimate.scaleRows(
+              (double) pruned.sumSizeBytes() / (double) Math.max(1, input.sumSizeBytes())),
+          division);
     }
 
     InputScan withDivision(KeyDivision newDivision) {

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.estimate.Estimate;
-import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.predicate.PredicateExtractor;
@@ -70,7 +68,9 @@ final class StageDistributor {
             exchanges,
             new DeduplicationPlanner(context, exchanges, settings),
             this::planOperator);
-    this.joins = new JoinPlanner(factory, exchanges, aggregates, settings);
+    this.joins =
+        new JoinPlanner(
+            factory, exchanges, aggregates, new KeyBoundsPruner(context.divider()), settings);
     this.allOperators = SharedReference.listAllOperators(root);
   }
 
@@ -84,6 +84,10 @@ final class StageDistributor {
     if (operator instanceof Scan scan) {
       return planScan(scan, conditions);
     } else if (operator instanceof Filter filter) {
+      Optional<Operator> rewritten = JoinRewriter.rewriteFilter(filter);
+      if (rewritten.isPresent()) {
+        return planFiltered(rewritten.get(), conditions);
+      }
       List<JsonNode> allConditions = new ArrayList<>(conditions);
       filter.conditions().stream()
           .filter(condition -> !condition.isVolatile())
@@ -103,7 +107,7 @@ final class StageDistributor {
     } else if (operator instanceof Sort sort) {
       return windows.planLimit(sort, planOperator(sort.input()));
     } else if (operator instanceof Join join) {
-      return planJoin(join);
+      return planJoin(JoinRewriter.simplifyKeys(join));
     } else if (operator instanceof SetOperation operation) {
       return planSetOperation(operation);
     } else if (operator instanceof SharedReference reference) {
@@ -129,24 +133,18 @@ final class StageDistributor {
     List<InputFilter> filters =
         PredicateExtractor.extractFilters(
             engine, renameConditions(conditions, scan.sourceColumns()), input.allFiles().columns());
-    PinnedInput pruned = filters.isEmpty() ? input.allFiles() : input.source().pinInput(filters);
-    Estimate estimate =
-        input
-            .estimate()
-            .scaleRows(
-                (double) pruned.sumSizeBytes()
-                    / (double) Math.max(1, input.allFiles().sumSizeBytes()));
+    Source.InputScan allRows =
+        new Source.InputScan(
+            factory.createName("scan"),
+            ReadMode.SPLIT,
+            input.source(),
+            input.allFiles(),
+            new TreeSet<>(scan.sourceColumns().values()),
+            input.estimate(),
+            null);
     Subplan subplan =
         Subplan.scanSource(
-            new Source.InputScan(
-                factory.createName("scan"),
-                ReadMode.SPLIT,
-                input.source(),
-                pruned,
-                new TreeSet<>(scan.sourceColumns().values()),
-                estimate,
-                null),
-            scan.sourceColumns());
+            filters.isEmpty() ? allRows : allRows.addFilters(filters), scan.sourceColumns());
     if (settings.splitInput() != null && !settings.splitInput().equals(scan.sourceName())) {
       return exchanges.gatherRows(
           subplan, "the input '" + scan.sourceName() + "' beside its split input");

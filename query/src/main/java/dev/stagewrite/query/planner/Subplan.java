@@ -115,6 +115,18 @@ record Subplan(
             .toList());
   }
 
+  /** Replaces the source that has the view name of {@code replacement}. */
+  Subplan replaceSource(Source replacement) {
+    return new Subplan(
+        root,
+        sources.stream()
+            .map(source -> source.viewName().equals(replacement.viewName()) ? replacement : source)
+            .toList(),
+        origins,
+        estimate,
+        joinOptions);
+  }
+
   Subplan withEstimate(Estimate newEstimate) {
     return new Subplan(root, sources, origins, newEstimate, joinOptions);
   }

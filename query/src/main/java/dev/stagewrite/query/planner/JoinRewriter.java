@@ -1,0 +1,109 @@
+package dev.stagewrite.query.planner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.relation.Expression;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.JoinKey;
+import dev.stagewrite.query.relation.JoinType;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Gives the joins that DuckDB makes of subqueries a form in which one side can filter the other.
+ */
+final class JoinRewriter {
+  private JoinRewriter() {}
+
+  /** Turns a filter on the marker of a MARK join into a semi or anti join with the same columns. */
+  static Optional<Operator> rewriteFilter(Filter filter) {
+    Operator input = filter.input();
+    while (input instanceof Project project && project.items().isEmpty()) {
+      input = project.input();
+    }
+    if (!(input instanceof Join join)
+        || join.markerColumn() == null
+        || join.keys().isEmpty()
+        || !join.conditions().isEmpty()
+        || !join.keys().stream().allMatch(JoinKey::isEquality)) {
+      return Optional.empty();
+    }
+    String marker = join.markerColumn();
+    for (Expression condition : filter.conditions()) {
+      JsonNode tree = condition.getTree();
+      boolean isNegated = PlanJson.getType(tree).equals("OPERATOR_NOT");
+      // Under "=", a row without a match can have the marker NULL, which NOT rejects.
+      if (isColumn(isNegated ? tree.path("children").path(0) : tree, marker)
+          && (!isNegated || join.keys().stream().allMatch(JoinKey::isNullSafe))) {
+        Operator rows =
+            Project.addColumns(
+                new Join(
+                    isNegated ? JoinType.ANTI : JoinType.SEMI,
+                    false,
+                    join.left(),
+                    join.right(),
+                    join.keys(),
+                    List.of(),
+                    null),
+                Map.of(marker, Expression.of(String.valueOf(!isNegated))));
+        List<Expression> others = new ArrayList<>(filter.conditions());
+        others.remove(condition);
+        return Optional.of(
+            Project.keepColumns(
+                others.isEmpty() ? rows : new Filter(rows, others), filter.listColumns()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Compares with "=" each null-safe key of which the right side has no NULL. */
+  static Join simplifyKeys(Join join) {
+    // The marker of a left NULL would become NULL.
+    if (join.type() == JoinType.MARK) {
+      return join;
+    }
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(
+                key ->
+                    key.isNullSafe() && rejectsNull(join.right(), key.rightColumn())
+                        ? new JoinKey(key.leftColumn(), JoinKey.EQUAL, key.rightColumn())
+                        : key)
+            .toList();
+    return new Join(
+        join.type(), join.isAsOf(), join.left(), join.right(), keys, join.conditions(), null);
+  }
+
+  private static boolean rejectsNull(Operator operator, String column) {
+    if (operator instanceof Project project) {
+      String copied =
+          project.items().containsKey(column) ? project.listCopiedColumns().get(column) : column;
+      return copied != null && rejectsNull(project.input(), copied);
+    }
+    return operator instanceof Filter filter
+        && (rejectsNull(filter.input(), column)
+            || filter.conditions().stream()
+                .map(Expression::getTree)
+                .anyMatch(tree -> isNotNullTest(tree, column)));
+  }
+
+  /** DuckDB leaves one of these in place of a correlated equality. */
+  private static boolean isNotNullTest(JsonNode tree, String column) {
+    return switch (PlanJson.getType(tree)) {
+      case "OPERATOR_IS_NOT_NULL" -> isColumn(tree.path("children").path(0), column);
+      case "COMPARE_EQUAL" ->
+          isColumn(tree.path("left"), column) && isColumn(tree.path("right"), column);
+      default -> false;
+    };
+  }
+
+  private static boolean isColumn(JsonNode tree, String column) {
+    return SyntaxTrees.findColumn(tree).equals(Optional.of(column));
+  }
+}
