@@ -138,17 +138,29 @@ final class ColumnStatistics {
     int highest = 0;
     long lowestPrefix = values.getPrefix(0) ^ inversion;
     long highestPrefix = lowestPrefix;
+    long lowestSecond = values.getSecondPrefix(0) ^ Long.MIN_VALUE;
+    long highestSecond = lowestSecond;
     for (int index = 1; index < values.getCount(); index++) {
       long prefix = values.getPrefix(index) ^ inversion;
+      if (prefix > lowestPrefix && prefix < highestPrefix) {
+        continue;
+      }
+      long second = values.getSecondPrefix(index) ^ Long.MIN_VALUE;
       if (prefix < lowestPrefix
-          || (prefix == lowestPrefix && values.compareSuffixes(index, lowest) < 0)) {
+          || (prefix == lowestPrefix
+              && (second < lowestSecond
+                  || (second == lowestSecond && values.compareSuffixes(index, lowest) < 0)))) {
         lowest = index;
         lowestPrefix = prefix;
+        lowestSecond = second;
       }
       if (prefix > highestPrefix
-          || (prefix == highestPrefix && values.compareSuffixes(index, highest) > 0)) {
+          || (prefix == highestPrefix
+              && (second > highestSecond
+                  || (second == highestSecond && values.compareSuffixes(index, highest) > 0)))) {
         highest = index;
         highestPrefix = prefix;
+        highestSecond = second;
       }
     }
     addRange(column.toObject(values.getString(lowest)), column.toObject(values.getString(highest)));

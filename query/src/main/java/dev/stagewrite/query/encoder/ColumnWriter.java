@@ -17,7 +17,7 @@ final class ColumnWriter {
   private static final int PAGE_SIZE_BYTES = 1 << 20;
   private static final int DICTIONARY_SIZE_BYTES = 2 << 20;
   private static final int INTEGER_DICTIONARY_COUNT = 4096;
-  private static final int PLAIN_SAMPLE_COUNT = 2048;
+  private static final int SAMPLE_COUNT = 2048;
 
   /** The number of values over which a dictionary's growth is projected: about one row group. */
   private static final int PROJECTED_VALUE_COUNT = 1 << 20;
@@ -25,11 +25,8 @@ final class ColumnWriter {
   /** With fewer new values in a page, the growth rate is mostly noise. */
   private static final int MINIMUM_PROJECTED_COUNT = 2048;
 
-  /** About the compressed size of an entry of a sorted dictionary. */
-  private static final int SORTED_ENTRY_BITS = 10;
-
-  /** The size of packed ids, relative to PLAIN pages, up to which their speed decides. */
-  private static final double MAXIMUM_SORTED_SIZE_FACTOR = 1.1;
+  /** The growth in size that is accepted if zstd then has no PLAIN value to compress. */
+  private static final double MAXIMUM_SIZE_GROWTH = 0.1;
 
   private static final int BUFFER_OVERHEAD_BYTES = 80;
 
@@ -183,7 +180,7 @@ final class ColumnWriter {
   private ValueBuffer writeDeferredPages(DeferredPages deferred) {
     ValueBuffer distinctValues = new ValueBuffer(false);
     RankedBitmap positions = deferred.collectPositions();
-    if (positions == null || !isSortedDictionaryBetter(deferred, positions.getCount())) {
+    if (positions == null || !isSortedDictionaryBetter(deferred, positions)) {
       writePlainPages(deferred);
       return distinctValues;
     }
@@ -194,28 +191,38 @@ final class ColumnWriter {
       Encodings.writeIds(ids, count, positions.getCount(), startPage(page.levels()));
       chunk.addDataPage(page.entryCount(), Encoding.RLE_DICTIONARY);
     }
-    deferred.restoreValues(positions.listMembers(), distinctValues);
+    deferred.restoreValues(positions.listMembers(0, positions.getCount()), distinctValues);
     return distinctValues;
   }
 
   /** zstd takes about as long for a dictionary's entry as for a PLAIN value. */
-  private boolean isSortedDictionaryBetter(DeferredPages deferred, int distinctCount) {
+  private boolean isSortedDictionaryBetter(DeferredPages deferred, RankedBitmap positions) {
+    int distinctCount = positions.getCount();
     double distinctFraction = distinctCount / (double) deferred.getValueCount();
-    if (distinctFraction > 0.5) {
-      return false;
-    }
-    int[] positions = deferred.getPages().get(0).positions();
+    int[] firstPage = deferred.getPages().get(0).positions();
+    int sampleCount = Math.min(SAMPLE_COUNT, firstPage.length / 2);
+    double spareBits =
+        measurePlainBits(deferred, Arrays.copyOf(firstPage, sampleCount))
+                * (1 + MAXIMUM_SIZE_GROWTH * (1 - 2 * distinctFraction))
+            - Encodings.getBitWidth(distinctCount - 1L);
+    // An entry takes at least one literal byte.
+    return spareBits > distinctFraction * Byte.SIZE
+        && spareBits
+            > distinctFraction
+                * measurePlainBits(
+                    deferred,
+                    positions.listMembers(distinctCount / 2, distinctCount / 2 + sampleCount));
+  }
+
+  /** Returns the compressed size of a value in a PLAIN page of {@code positions}. */
+  private double measurePlainBits(DeferredPages deferred, int[] positions) {
     ValueBuffer sample = new ValueBuffer(false);
-    deferred.restoreValues(
-        Arrays.copyOf(positions, Math.min(positions.length, PLAIN_SAMPLE_COUNT)), sample);
+    deferred.restoreValues(positions, sample);
     ByteSink page = scratch.startPage();
     Encodings.writePlain(sample, column.getPhysicalType(), page);
-    double plainBits =
-        8.0
-            * scratch.compressPrefix(PageScratch.Effort.ADJACENT_MATCHES, page.getSize())
-            / sample.getCount();
-    return Encodings.getBitWidth(distinctCount - 1L) + SORTED_ENTRY_BITS * distinctFraction
-        < MAXIMUM_SORTED_SIZE_FACTOR * plainBits;
+    return 8.0
+        * scratch.compressPrefix(PageScratch.Effort.ADJACENT_MATCHES, page.getSize())
+        / positions.length;
   }
 
   private void writeLevels(ByteSink levels, int maximumLevel, ByteSink page) {
@@ -228,12 +235,7 @@ final class ColumnWriter {
     if (levels.getSize() == 0) {
       Encodings.writeRepeatedRun(maximumLevel, entryCount, width, page);
     } else {
-      long[] numbers = scratch.reserveNumbers(entryCount);
-      byte[] bytes = levels.getBytes();
-      for (int entry = 0; entry < entryCount; entry++) {
-        numbers[entry] = bytes[entry];
-      }
-      Encodings.writeHybrid(numbers, entryCount, width, page);
+      Encodings.writeLevels(levels, width, page);
       levels.setSize(0);
     }
     ByteBuffer.wrap(page.getBytes())

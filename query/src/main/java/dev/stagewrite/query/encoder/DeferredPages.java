@@ -87,7 +87,6 @@ final class DeferredPages {
     if (!computePositions(values.getWords(), positions)) {
       return false;
     }
-    addBounds(positions);
     pages.add(new Page(entryCount, levels, positions));
     valueCount += positions.length;
     levelBytes += levels.length;
@@ -97,25 +96,22 @@ final class DeferredPages {
   /** Divides by multiplying with the modular inverse. A remainder sets high bits of the result. */
   private boolean computePositions(long[] words, int[] positions) {
     int shift = Long.numberOfTrailingZeros(step);
+    int lowest = lowestPosition;
+    int highest = highestPosition;
     for (int index = 0; index < positions.length; index++) {
       long position = Long.rotateRight((words[index] - base) * inverseOddFactor, shift);
-      if (position >>> POSITION_BITS != 0) {
-        return false;
+      if (position < lowest || position > highest) {
+        if (position >>> POSITION_BITS != 0) {
+          return false;
+        }
+        lowest = Math.min(lowest, (int) position);
+        highest = Math.max(highest, (int) position);
       }
       positions[index] = (int) position;
     }
-    return true;
-  }
-
-  private void addBounds(int[] positions) {
-    int lowest = lowestPosition;
-    int highest = highestPosition;
-    for (int position : positions) {
-      lowest = Math.min(lowest, position);
-      highest = Math.max(highest, position);
-    }
     lowestPosition = lowest;
     highestPosition = highest;
+    return true;
   }
 
   /** Returns the distinct positions, or null if their bitmap would be larger than the pages. */

@@ -136,6 +136,46 @@ final class Encodings {
     writePackedRun(values, packedStart, count - packedStart, width, sink);
   }
 
+  /** As {@link #writeHybrid}, for values of one byte, of which it takes eight at a time. */
+  static void writeLevels(ByteSink levels, int width, ByteSink sink) {
+    byte[] bytes = levels.getBytes();
+    int count = levels.getSize();
+    ByteSink.setLong(bytes, count, 0);
+    int packedStart = 0;
+    for (int start = 0; start < count; start += RUN_LENGTH) {
+      long repeated = bytes[start] * 0x0101010101010101L;
+      int end = start;
+      while (end + 8 <= count && ByteSink.getLong(bytes, end) == repeated) {
+        end += 8;
+      }
+      if (end - start >= RUN_LENGTH) {
+        writePackedLevels(bytes, packedStart, start, width, sink);
+        writeRepeatedRun(bytes[start], end - start, width, sink);
+        packedStart = end;
+        start = end - RUN_LENGTH;
+      }
+    }
+    writePackedLevels(bytes, packedStart, count, width, sink);
+  }
+
+  private static void writePackedLevels(
+      byte[] levels, int start, int end, int width, ByteSink sink) {
+    int groupCount = (end - start + 7) / 8;
+    if (groupCount == 0) {
+      return;
+    }
+    sink.writeVarint((long) groupCount << 1 | 1);
+    byte[] target = sink.reserveBytes(groupCount * width);
+    int offset = sink.getSize();
+    for (int index = start; index < end; index += 8, offset += width) {
+      long word = ByteSink.getLong(levels, index);
+      word = (word & 0x00ff00ff00ff00ffL) | (word >>> 8 & 0x00ff00ff00ff00ffL) << width;
+      word = (word & 0x0000ffff0000ffffL) | (word >>> 16 & 0x0000ffff0000ffffL) << (2 * width);
+      ByteSink.setLong(target, offset, (word & 0xffffffffL) | (word >>> 32) << (4 * width));
+    }
+    sink.setSize(offset);
+  }
+
   static void writeRepeatedRun(long value, int count, int width, ByteSink sink) {
     sink.writeVarint((long) count << 1);
     sink.writeNumber(value, (width + 7) / 8);

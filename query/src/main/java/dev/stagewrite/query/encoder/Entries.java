@@ -46,17 +46,14 @@ record Entries(
    * Replaces each list by its elements. {@code ranges} holds the offset and length of each list.
    */
   Entries expandLists(long[] ranges, int repetitionLevel, int emptyDefinitionLevel) {
+    if (isDense && hasContiguousLists(ranges)) {
+      return expandContiguousLists(ranges, repetitionLevel);
+    }
     int total = 0;
-    boolean isContiguous = isDense;
     for (int index : indexes) {
-      isContiguous =
-          isContiguous
-              && ranges[2 * index + 1] > 0
-              && ranges[2 * index] == ranges[2 * indexes[0]] + total;
       total = Math.addExact(total, index < 0 ? 1 : Math.max(1, (int) ranges[2 * index + 1]));
     }
-    Entries elements =
-        new Entries(total, new int[total], new byte[total], new byte[total], isContiguous);
+    Entries elements = new Entries(total, new int[total], new byte[total], new byte[total], false);
     Arrays.fill(elements.repetitionLevels, (byte) repetitionLevel);
     int position = 0;
     for (int entry = 0; entry < count; entry++) {
@@ -71,6 +68,33 @@ record Entries(
       for (int element = 0; element < length; element++) {
         elements.indexes[position++] = (int) ranges[2 * index] + element;
       }
+    }
+    return elements;
+  }
+
+  /** Returns whether each list has elements, and starts where the one before ends. */
+  private boolean hasContiguousLists(long[] ranges) {
+    long end = ranges[2 * indexes[0]];
+    for (int index = indexes[0]; index < indexes[0] + count; index++) {
+      long length = ranges[2 * index + 1];
+      if (length == 0 || ranges[2 * index] != end) {
+        return false;
+      }
+      end += length;
+    }
+    return true;
+  }
+
+  private Entries expandContiguousLists(long[] ranges, int repetitionLevel) {
+    int first = indexes[0];
+    int last = first + count - 1;
+    int start = (int) ranges[2 * first];
+    Entries elements =
+        ofRange(start, Math.toIntExact(ranges[2 * last] + ranges[2 * last + 1]) - start);
+    byte[] levels = elements.repetitionLevels;
+    Arrays.fill(levels, (byte) repetitionLevel);
+    for (int entry = 0; entry < count; entry++) {
+      levels[(int) ranges[2 * (first + entry)] - start] = repetitionLevels[entry];
     }
     return elements;
   }

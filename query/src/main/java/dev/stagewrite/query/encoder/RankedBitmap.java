@@ -34,11 +34,19 @@ final class RankedBitmap {
     return ranks[bits.length];
   }
 
-  /** Returns the members in ascending order. */
-  int[] listMembers() {
-    int[] members = new int[getCount()];
+  /** Returns at least the members of the ranks from {@code start} to {@code end}, ascending. */
+  int[] listMembers(int start, int end) {
+    int firstWord = 0;
+    while (ranks[firstWord + 1] <= start) {
+      firstWord++;
+    }
+    int endWord = firstWord;
+    while (ranks[endWord] < Math.min(end, getCount())) {
+      endWord++;
+    }
+    int[] members = new int[ranks[endWord] - ranks[firstWord]];
     int count = 0;
-    for (int index = 0; index < bits.length; index++) {
+    for (int index = firstWord; index < endWord; index++) {
       for (long word = bits[index]; word != 0; word &= word - 1) {
         members[count++] = lowest + Long.SIZE * index + Long.numberOfTrailingZeros(word);
       }
@@ -46,7 +54,7 @@ final class RankedBitmap {
     return members;
   }
 
-  /** Writes the index that each of {@code members} has in {@link #listMembers}. */
+  /** Writes for each of {@code members} the number of smaller ones. */
   void findRanks(int[] members, long[] target) {
     for (int index = 0; index < members.length; index++) {
       int offset = members[index] - lowest;

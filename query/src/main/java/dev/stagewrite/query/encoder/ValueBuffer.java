@@ -17,9 +17,6 @@ final class ValueBuffer {
   private long[] words = new long[0];
   private int count;
 
-  /** The size of the strings that refer to the external bytes of an earlier one. */
-  private long sharedBytes;
-
   ValueBuffer(boolean isBinary) {
     wordsPerValue = isBinary ? 2 : 1;
   }
@@ -41,7 +38,7 @@ final class ValueBuffer {
   }
 
   long getSizeBytes() {
-    return 8L * wordsPerValue * count + external.getSize() + sharedBytes;
+    return 8L * wordsPerValue * count + external.getSize();
   }
 
   long getCapacityBytes() {
@@ -50,7 +47,6 @@ final class ValueBuffer {
 
   void clear() {
     count = 0;
-    sharedBytes = 0;
     external.setSize(0);
   }
 
@@ -67,25 +63,41 @@ final class ValueBuffer {
     return (int) words[2 * index];
   }
 
-  /** Returns whether most of the strings that are not inline share their bytes. */
-  boolean hasSharedStrings() {
-    return sharedBytes > external.getSize();
+  /** Replaces the native pointers of the strings from {@code start} by copies. */
+  void copyExternalStrings(int start) {
+    for (int first = start; first < count; first += Long.SIZE) {
+      for (long mask = findExternalStrings(first); mask != 0; mask &= mask - 1) {
+        copyNativeString(first + Long.numberOfTrailingZeros(mask));
+      }
+    }
   }
 
-  /** Replaces the native pointer of a string by a copy. */
-  void copyNativeString(int index) {
+  /** Returns a mask of the 64 strings from {@code first}, in place of a branch for each. */
+  private long findExternalStrings(int first) {
+    long mask = 0;
+    for (int index = Math.min(count, first + Long.SIZE) - 1; index >= first; index--) {
+      mask = (mask << 1) | ((MAXIMUM_INLINE_BYTES - getLength(index)) >>> 31);
+    }
+    return mask;
+  }
+
+  private void copyNativeString(int index) {
     int length = getLength(index);
     byte[] bytes = external.reserveBytes(Integer.BYTES + length);
     int offset = external.getSize() + Integer.BYTES;
     ByteSink.setLong(bytes, offset - Integer.BYTES, length);
     long source = words[2 * index + 1];
     if (length <= 48) {
-      // Overlapping words need no call, and no branch on the length.
+      // Overlapping words need no call, and few branches on the length.
       int last = length - Long.BYTES;
-      for (int position = 0; position < 48; position += Long.BYTES) {
-        int excess = position - last;
-        int clamped = last + (excess & (excess >> 31));
-        ByteSink.setLong(bytes, offset + clamped, NativeMemory.readWord(source + clamped));
+      copyNativeWord(source, bytes, offset, 0);
+      copyNativeWord(source, bytes, offset, last / 2);
+      copyNativeWord(source, bytes, offset, last);
+      if (length > 24) {
+        copyNativeWord(source, bytes, offset, 8);
+        copyNativeWord(source, bytes, offset, 16);
+        copyNativeWord(source, bytes, offset, last - 16);
+        copyNativeWord(source, bytes, offset, last - 8);
       }
     } else {
       NativeMemory.copyToArray(source, bytes, offset, length);
@@ -94,10 +106,8 @@ final class ValueBuffer {
     words[2 * index + 1] = offset;
   }
 
-  /** Replaces the native pointer of a string by the offset of an equal one. */
-  void shareString(int index, int equalIndex) {
-    words[2 * index + 1] = words[2 * equalIndex + 1];
-    sharedBytes += getLength(index);
+  private static void copyNativeWord(long source, byte[] target, int offset, int position) {
+    ByteSink.setLong(target, offset + position, NativeMemory.readWord(source + position));
   }
 
   void addBytes(byte[] source, int offset, int length) {
@@ -217,22 +227,22 @@ final class ValueBuffer {
             : ByteSink.getLong(external.getBytes(), (int) second));
   }
 
-  /** Compares two strings whose first 8 bytes are equal. */
-  int compareSuffixes(int left, int right) {
-    if (getLength(left) > MAXIMUM_INLINE_BYTES && getLength(right) > MAXIMUM_INLINE_BYTES) {
-      return compareExternal(left, this, right);
-    }
-    int order = Integer.compareUnsigned(getBytes8To11(left), getBytes8To11(right));
-    return order != 0 ? order : Integer.compare(getLength(left), getLength(right));
+  /** Returns the 8 bytes after those of {@link #getPrefix}, in the same form. */
+  long getSecondPrefix(int index) {
+    long second = words[2 * index + 1];
+    int length = getLength(index);
+    return Long.reverseBytes(
+        length <= MAXIMUM_INLINE_BYTES
+            ? second >>> 32
+            : ByteSink.getLong(external.getBytes(), (int) second + 8)
+                & (-1L >>> (8 * Math.max(0, 16 - length))));
   }
 
-  private int getBytes8To11(int index) {
-    long second = words[2 * index + 1];
-    return (int)
-        Long.reverseBytes(
-            getLength(index) <= MAXIMUM_INLINE_BYTES
-                ? second
-                : ByteSink.getLong(external.getBytes(), (int) second + 4));
+  /** Compares two strings whose first and second prefixes are equal. */
+  int compareSuffixes(int left, int right) {
+    return Math.min(getLength(left), getLength(right)) > 16
+        ? compareExternal(left, this, right)
+        : Integer.compare(getLength(left), getLength(right));
   }
 
   /** Compares two strings that are not inline. */

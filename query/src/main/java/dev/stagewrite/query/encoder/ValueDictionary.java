@@ -9,7 +9,6 @@ final class ValueDictionary {
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int INITIAL_SLOT_COUNT = 16;
   private static final int PROBE_COUNT = 8192;
-  private static final int RECENT_SLOT_COUNT = 1024;
 
   private ValueBuffer values;
 
@@ -48,14 +47,8 @@ final class ValueDictionary {
    */
   boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
     boolean wasEmpty = values.getCount() == 0;
-    int[] recentIndexes = source.hasSharedStrings() ? new int[RECENT_SLOT_COUNT] : null;
     for (int index = 0; index < source.getCount(); index++) {
-      if (recentIndexes != null && index > 0) {
-        index = findRepeatedStrings(source, index, ids, recentIndexes);
-      } else {
-        index =
-            source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
-      }
+      index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
       if (index == source.getCount()) {
         break;
       }
@@ -135,29 +128,6 @@ final class ValueDictionary {
     return count;
   }
 
-  /**
-   * As {@link #findStrings}, but takes ids from earlier strings of {@code source} with the same two
-   * words, which also identify a shared string. The returned index is added to {@code
-   * recentIndexes}.
-   */
-  private static int findRepeatedStrings(
-      ValueBuffer source, int start, long[] ids, int[] recentIndexes) {
-    long[] words = source.getWords();
-    int count = source.getCount();
-    for (int index = start; index < count; index++) {
-      long first = words[2 * index];
-      long second = words[2 * index + 1];
-      int slot = hashString(first, second) & (RECENT_SLOT_COUNT - 1);
-      int recent = recentIndexes[slot];
-      if (((words[2 * recent] ^ first) | (words[2 * recent + 1] ^ second)) != 0) {
-        recentIndexes[slot] = index;
-        return index;
-      }
-      ids[index] = ids[recent];
-    }
-    return count;
-  }
-
   /** Returns the id of a value, or -1. */
   private int findId(ValueBuffer source, int index) {
     int mask = slots.length - 1;
@@ -183,8 +153,8 @@ final class ValueDictionary {
   private void addValue(ValueBuffer source, int index) {
     values.addValue(source, index);
     int count = values.getCount();
-    // A collision is a mispredicted branch, so a small table is kept sparse.
-    if (count * (count <= 256 ? 32 : 4) <= slots.length) {
+    // A collision is a mispredicted branch, so a table is sparse while it fits the CPU cache.
+    if (count * (count <= 256 ? 32 : count <= 4096 ? 8 : 2) <= slots.length) {
       insertId(count - 1);
       return;
     }

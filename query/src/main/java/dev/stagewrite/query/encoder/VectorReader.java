@@ -31,7 +31,6 @@ final class VectorReader {
   private final boolean isUnsigned;
   private final boolean isString;
   private final @Nullable ValueBuffer enumLabels;
-  private final @Nullable StringCopier stringCopier;
   private final int fixedLength;
   private final boolean isUuid;
   private final boolean needsConversion;
@@ -57,7 +56,6 @@ final class VectorReader {
         Set.of(Kind.UTINYINT, Kind.USMALLINT, Kind.UINTEGER, Kind.UBIGINT, Kind.UHUGEINT, Kind.ENUM)
             .contains(sourceKind);
     isString = Set.of(Kind.VARCHAR, Kind.JSON, Kind.BLOB).contains(sourceKind);
-    stringCopier = isString ? new StringCopier() : null;
     enumLabels = sourceKind == Kind.ENUM ? new ValueBuffer(true) : null;
     needsConversion =
         source != null
@@ -136,8 +134,8 @@ final class VectorReader {
    */
   void readValues(Entries entries, ValueBuffer target) {
     int start = target.getCount();
-    if (stringCopier != null) {
-      readStrings(entries, stringCopier, target);
+    if (isString) {
+      readStrings(entries, target);
     } else if (needsConversion) {
       for (int index : entries.indexes()) {
         if (index >= 0) {
@@ -156,12 +154,12 @@ final class VectorReader {
     }
   }
 
-  private void readStrings(Entries entries, StringCopier copier, ValueBuffer target) {
+  private void readStrings(Entries entries, ValueBuffer target) {
     int start = target.getCount();
     int end = readWords(entries, target.reserveWords(entries.count()), start);
     target.setCount(end);
     if (!hasOnlyInlineStrings) {
-      copier.copyStrings(target, start);
+      target.copyExternalStrings(start);
     }
     if (column.type() instanceof Types.FixedType fixed) {
       for (int index = start; index < end; index++) {

@@ -14,6 +14,7 @@ import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SortKey;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,9 +71,26 @@ final class JoinClusterer {
     Operator build = join.getInput(!isProbeLeft);
     Operator arranged =
         isSortCheaper(join, isProbeLeft, keys, writtenColumns)
-            ? Sort.sortRows(probe, SortKey.appendColumns(List.of(), keys))
+            ? sortRows(probe, keys)
             : clusterRows(probe, writtenColumns);
     return isProbeLeft ? join.withInputs(arranged, build) : join.withInputs(build, arranged);
+  }
+
+  /**
+   * DuckDB's sort would shuffle the rows of a key. Their most distinct number, usually an id or a
+   * time, restores their sequence.
+   */
+  private Operator sortRows(Operator probe, List<String> keys) {
+    Estimate estimate = estimateRows(probe);
+    Optional<String> tieBreaker =
+        probe.listColumns().stream()
+            .filter(
+                name -> !keys.contains(name) && estimate.getColumn(name).range().lower() != null)
+            .max(Comparator.comparingDouble(name -> estimate.getColumn(name).distinctCount()));
+    return Sort.sortRows(
+        probe,
+        SortKey.appendColumns(
+            List.of(), Operator.mergeColumns(keys, tieBreaker.stream().toList())));
   }
 
   private boolean isSortCheaper(

@@ -51,7 +51,7 @@ final class StageDescriptions {
     } else if (operator instanceof SetOperation operation) {
       return operation.keyword().toLowerCase(Locale.ROOT);
     } else if (operator instanceof Sort sort) {
-      return sort.order().isEmpty() ? "limit" : "top-N";
+      return sort.order().isEmpty() ? "limit" : sort.limit() == null ? "sort" : "top-N";
     } else if (operator instanceof OpaqueQuery opaque) {
       return opaque.isRowLocal()
           ? "sample"

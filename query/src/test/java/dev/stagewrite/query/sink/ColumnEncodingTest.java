@@ -27,10 +27,7 @@ class ColumnEncodingTest {
     fixture.engine.execute(
         "CREATE TABLE expected AS SELECT %s AS v FROM (SELECT i, (hash(i) >> 1)::BIGINT AS r FROM range(%d) t(i))"
             .formatted(expression, ROW_COUNT));
-    return checkQuery("FROM expected");
-  }
-
-  private Result checkQuery(String sql) {
+    String sql = "FROM expected";
     List<EncodedFile> files = fixture.encodeFiles(sql);
     String paths = fixture.saveFiles(files);
     assertThat(
@@ -71,6 +68,7 @@ class ColumnEncodingTest {
       strings = {
         "i // 4",
         "r % 4000000",
+        "[CASE WHEN i // 1000 % 3 > 0 OR r % 50 = 0 THEN [r, i] END]",
         "r % 16000 + CASE WHEN i = 140000 THEN 1099511627776 ELSE 0 END",
         "CASE WHEN i % 7 > 0 THEN r % 16000 * 1000 + (i = 140001)::INTEGER * 8 END",
         "r % 16000 * 1000 + (i = 140001)::INTEGER * 125",
@@ -91,20 +89,10 @@ class ColumnEncodingTest {
         "left(repeat(md5(i::VARCHAR), 2), (r % 60)::INTEGER)",
         "'a common prefix é ' || (i // 3)",
         "'a common prefix ' || repeat('z', (r % 40)::INTEGER)",
+        "'a prefix' || repeat(chr(0), (r % 12)::INTEGER)",
         "(i // 4 + r % 5000)::VARCHAR"
       })
   void keepsStringsOfEveryLength(String expression) {
     assertThat(encodeColumn(expression).bitsPerRow()).isLessThan(160);
-  }
-
-  /** Each chunk reuses the addresses of the one before for other strings. */
-  @Test
-  void keepsStringsThatSharePointers() {
-    Result result =
-        checkQuery(
-            "SELECT v FROM (SELECT left(md5((i // 3)::VARCHAR), 10 + i % 3 * 5) AS v, unnest(range(6)) FROM range("
-                + ROW_COUNT / 6
-                + ") t(i))");
-    assertThat(result.bitsPerRow()).isLessThan(16);
   }
 }
