@@ -109,14 +109,19 @@ final class ColumnReader implements AutoCloseable {
     return pages.get(pageIndex).getEndRow();
   }
 
-  /** Decodes rows of the page that {@link #seekPage} found. */
-  void loadBlock(long firstRow, int rowCount) throws IOException {
+  /**
+   * Decodes rows of the page that {@link #seekPage} found. Only the first {@code selectedCount} of
+   * the ascending {@code selectedRows} are sure to get an index.
+   */
+  void loadBlock(long firstRow, int rowCount, int[] selectedRows, int selectedCount)
+      throws IOException {
     if (openPageIndex != pageIndex) {
       openPage();
     }
-    while (nextRow < firstRow + rowCount) {
-      decodeRows(nextRow < firstRow ? (int) Math.min(ids.length, firstRow - nextRow) : rowCount);
+    while (nextRow < firstRow) {
+      decodeRows((int) Math.min(ids.length, firstRow - nextRow), selectedRows, 0);
     }
+    decodeRows(rowCount, selectedRows, selectedCount);
   }
 
   private void openPage() throws IOException {
@@ -205,7 +210,7 @@ final class ColumnReader implements AutoCloseable {
     }
   }
 
-  private void decodeRows(int rowCount) throws IOException {
+  private void decodeRows(int rowCount, int[] selectedRows, int selectedCount) throws IOException {
     nextRow += rowCount;
     input.discardConsumedBytes();
     int valueCount = rowCount;
@@ -217,7 +222,12 @@ final class ColumnReader implements AutoCloseable {
       openValues();
     }
     isDictionaryBlock = idDecoder != null;
-    if (idDecoder != null) {
+    if (idDecoder != null && valueCount == rowCount && 2 * selectedCount < rowCount) {
+      int maximum = dictionary.getCount() - 1;
+      if (!idDecoder.readSelectedValues(ids, rowCount, selectedRows, selectedCount, maximum)) {
+        throw createIdException(maximum);
+      }
+    } else if (idDecoder != null) {
       idDecoder.readValues(ids, valueCount);
       checkIds(ids, valueCount, dictionary.getCount() - 1);
     } else if (valueDecoder != null) {
@@ -238,8 +248,12 @@ final class ColumnReader implements AutoCloseable {
       signs |= ids[index] | (maximum - ids[index]);
     }
     if (signs < 0) {
-      throw new IOException("a dictionary id is above " + maximum);
+      throw createIdException(maximum);
     }
+  }
+
+  private static IOException createIdException(int maximum) {
+    return new IOException("a dictionary id is above " + maximum);
   }
 
   private int sumLevels(int rowCount) {

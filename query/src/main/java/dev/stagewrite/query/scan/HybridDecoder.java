@@ -54,6 +54,43 @@ final class HybridDecoder {
     }
   }
 
+  /**
+   * Consumes {@code count} values, but sets {@code target} only at the first {@code selectedCount}
+   * of the ascending {@code rows}. Returns whether those values are from 0 to {@code maximum}.
+   */
+  boolean readSelectedValues(int[] target, int count, int[] rows, int selectedCount, int maximum)
+      throws IOException {
+    int signs = 0;
+    for (int start = 0, position = 0; start < count; ) {
+      startRun();
+      int end = start + (int) Math.min(remainingRunLength, count - start);
+      if (isPacked) {
+        int endBit = bitOffset + (end - start) * width;
+        input.requireBytes((endBit + 7) / 8);
+        byte[] bytes = input.getBytes();
+        int offset = input.getPosition();
+        int originBit = bitOffset - start * width;
+        long mask = (1L << width) - 1;
+        for (int row; position < selectedCount && (row = rows[position]) < end; position++) {
+          int bit = originBit + row * width;
+          int value = (int) ((PageInput.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+          target[row] = value;
+          signs |= value | (maximum - value);
+        }
+        input.setPosition(offset + endBit / 8);
+        bitOffset = endBit % 8;
+      } else {
+        for (; position < selectedCount && rows[position] < end; position++) {
+          target[rows[position]] = repeatedValue;
+          signs |= repeatedValue | (maximum - repeatedValue);
+        }
+      }
+      remainingRunLength -= end - start;
+      start = end;
+    }
+    return signs >= 0;
+  }
+
   private void startRun() throws IOException {
     while (remainingRunLength == 0) {
       long header = input.readVarint();
@@ -80,8 +117,12 @@ final class HybridDecoder {
     int bit = bitOffset;
     for (int index = start; index < end; ) {
       int groupCount = (end - index) / 8;
-      if (bit == 0 && groupCount > 0 && width <= 16) {
-        unpackGroups(bytes, offset, width, target, index, groupCount);
+      if (bit == 0 && groupCount > 0 && width <= 28) {
+        if (width <= 16) {
+          unpackGroups(bytes, offset, width, target, index, groupCount);
+        } else {
+          unpackPairs(bytes, offset, width, target, index, 4 * groupCount);
+        }
         index += 8 * groupCount;
         offset += width * groupCount;
       } else {
@@ -92,6 +133,17 @@ final class HybridDecoder {
     }
     input.setPosition(offset);
     bitOffset = bit;
+  }
+
+  /** Unpacks two values with each load. */
+  private static void unpackPairs(
+      byte[] bytes, int offset, int width, int[] target, int start, int pairCount) {
+    int mask = (1 << width) - 1;
+    for (int index = start, bit = 0; index < start + 2 * pairCount; index += 2, bit += 2 * width) {
+      long pair = PageInput.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7);
+      target[index] = (int) pair & mask;
+      target[index + 1] = (int) (pair >>> width) & mask;
+    }
   }
 
   /** Unpacks groups of eight values, which fill whole bytes, with two loads for each group. */

@@ -8,7 +8,6 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -31,7 +30,8 @@ final class ScanCursor implements AutoCloseable {
   private final long rowCount;
   private final int chunkCapacity;
   private final List<ColumnReader> readers = new ArrayList<>();
-  private final List<ColumnReader> readersInFilterOrder;
+  private final List<ColumnReader> filteredReaders;
+  private final List<ColumnReader> otherReaders;
   private final List<VectorWriter> writers = new ArrayList<>();
   private final long[] selection = new long[BLOCK_ROW_COUNT / Long.SIZE];
   private final int[] filteredRows;
@@ -53,8 +53,8 @@ final class ScanCursor implements AutoCloseable {
       readers.add(new ColumnReader(channel, decompressor, file, index, filters));
       writers.add(new VectorWriter(readers.get(index), chunkCapacity));
     }
-    readersInFilterOrder = new ArrayList<>(readers);
-    readersInFilterOrder.sort(Comparator.comparing(reader -> !reader.hasFilters()));
+    filteredReaders = readers.stream().filter(ColumnReader::hasFilters).toList();
+    otherReaders = readers.stream().filter(reader -> !reader.hasFilters()).toList();
     activeReader = readers.get(0);
   }
 
@@ -119,10 +119,10 @@ final class ScanCursor implements AutoCloseable {
     int wordCount = (blockRowCount + 63) / 64;
     Arrays.fill(selection, -1L);
     selection[wordCount - 1] >>>= -blockRowCount & 63;
-    for (ColumnReader reader : readersInFilterOrder) {
+    for (ColumnReader reader : filteredReaders) {
       activeReader = reader;
-      reader.loadBlock(firstRow, blockRowCount);
-      if (reader.hasFilters() && !reader.filterRows(selection, blockRowCount)) {
+      reader.loadBlock(firstRow, blockRowCount, ALL_ROWS, blockRowCount);
+      if (!reader.filterRows(selection, blockRowCount)) {
         return;
       }
     }
@@ -130,6 +130,10 @@ final class ScanCursor implements AutoCloseable {
       selectedCount += Long.bitCount(selection[index]);
     }
     selectedRows = selectedCount == blockRowCount ? ALL_ROWS : listSelectedRows(wordCount);
+    for (ColumnReader reader : otherReaders) {
+      activeReader = reader;
+      reader.loadBlock(firstRow, blockRowCount, selectedRows, selectedCount);
+    }
   }
 
   private int[] listSelectedRows(int wordCount) {

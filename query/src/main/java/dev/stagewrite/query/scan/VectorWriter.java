@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class VectorWriter implements AutoCloseable {
   private final int widthBytes;
   private final long[] words;
+  private final byte[] bytes;
   private final long[] validity;
   private final @Nullable StringHeap strings;
   private int rowCount;
@@ -18,6 +19,7 @@ final class VectorWriter implements AutoCloseable {
   VectorWriter(ColumnReader reader, int capacity) {
     widthBytes = reader.getVectorBytes();
     words = new long[widthBytes == 16 ? 2 * capacity : capacity];
+    bytes = new byte[widthBytes == 1 ? capacity : 0];
     validity = new long[(capacity + 63) / 64];
     strings = reader.returnsStrings() ? new StringHeap(capacity) : null;
   }
@@ -131,8 +133,9 @@ final class VectorWriter implements AutoCloseable {
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        data.put(row, (byte) words[row]);
+        bytes[row] = (byte) words[row];
       }
+      data.put(0, bytes, 0, rowCount);
     }
   }
 
