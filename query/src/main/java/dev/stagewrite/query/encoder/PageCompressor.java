@@ -8,12 +8,12 @@ import dev.stagewrite.query.encoder.PageScratch.Effort;
  */
 final class PageCompressor {
   private static final int MINIMUM_SAMPLE_BYTES = 2048;
-  private static final int MAXIMUM_SAMPLE_BYTES = 64 << 10;
+  private static final int MAXIMUM_SAMPLE_BYTES = 32 << 10;
 
   /** The input before the first sample and between samples, as multiples of a sample's size. */
   private static final int FIRST_SAMPLE_FACTOR = 4;
 
-  private static final int SAMPLE_INTERVAL_FACTOR = 128;
+  private static final int SAMPLE_INTERVAL_FACTOR = 256;
 
   /** The share of the compressed size that a greater effort must save. */
   private static final double MINIMUM_SAVING = 0.04;

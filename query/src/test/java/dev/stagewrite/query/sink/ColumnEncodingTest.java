@@ -78,6 +78,13 @@ class ColumnEncodingTest {
     assertThat(encodeColumn(expression).hasDictionary()).isFalse();
   }
 
+  /** Level 1's own parameters take 43 bits. */
+  @Test
+  void findsShortMatchesInTimestamps() {
+    assertThat(encodeColumn("TIMESTAMP '2027-01-01' + to_seconds(4 * i + r % 21600)").bitsPerRow())
+        .isLessThan(40);
+  }
+
   @Test
   void encodesShortRunsOfIds() {
     assertThat(encodeColumn("(hash(i // 6) % 2000)::INTEGER").bitsPerRow()).isLessThan(3.5);
