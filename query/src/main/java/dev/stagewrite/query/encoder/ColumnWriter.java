@@ -23,7 +23,7 @@ final class ColumnWriter {
   private static final int PROJECTED_VALUE_COUNT = 1 << 20;
 
   /** With fewer new values in a page, the growth rate is mostly noise. */
-  private static final int MINIMUM_PROJECTED_COUNT = 2048;
+  private static final int MINIMUM_PROJECTED_COUNT = 3072;
 
   /** The growth in size that is accepted if zstd then has no PLAIN value to compress. */
   private static final double MAXIMUM_SIZE_GROWTH = 0.1;
@@ -50,9 +50,6 @@ final class ColumnWriter {
   private ValueDictionary dictionary;
   private boolean isDictionaryOpen;
 
-  /** The share of the previous page's values that were new to the dictionary. */
-  private double previousGrowthRate;
-
   private @Nullable DeferredPages deferredPages;
 
   ColumnWriter(
@@ -70,7 +67,6 @@ final class ColumnWriter {
     chunk = new ColumnChunk(column, scratch);
     dictionary = new ValueDictionary(values.isBinary());
     isDictionaryOpen = column.type().typeId() != Type.TypeID.BOOLEAN;
-    previousGrowthRate = Double.POSITIVE_INFINITY;
   }
 
   /** Returns the size of the chunk so far, counting what is not yet encoded at its raw size. */
@@ -260,14 +256,26 @@ final class ColumnWriter {
     long[] ids = scratch.reserveNumbers(values.getCount());
     if (enumLabels != null) {
       dictionary.encodeIndexes(values, ids, enumLabels.getCount());
-    } else if (!dictionary.encodeValues(values, ids, maximumCount)) {
-      closeDictionary(previousCount);
-      if (isInteger && !values.isBinary() && !hasDeltaEncodings && chunk.getBuffers().isEmpty()) {
-        deferredPages = DeferredPages.createFor(values);
+    } else {
+      int encodedCount = dictionary.encodeValues(values, ids, maximumCount);
+      if (encodedCount < values.getCount()) {
+        closeDictionary(previousCount);
+        // Among n random values of d possible ones, about n^2 / 2d are repeats.
+        boolean expectsRepeats =
+            (double) maximumCount * maximumCount
+                < 2.0 * PROJECTED_VALUE_COUNT * (encodedCount - maximumCount);
+        if (isInteger
+            && expectsRepeats
+            && !values.isBinary()
+            && !hasDeltaEncodings
+            && chunk.getBuffers().isEmpty()) {
+          deferredPages = DeferredPages.createFor(values);
+        }
+        return false;
       }
-      return false;
-    } else if (!isInteger && projectDictionaryBytes(previousCount) > DICTIONARY_SIZE_BYTES) {
-      closeDictionary(distinctValues.getCount());
+      if (!isInteger && projectDictionaryBytes(ids, previousCount) > DICTIONARY_SIZE_BYTES) {
+        closeDictionary(distinctValues.getCount());
+      }
     }
     Encodings.writeIds(ids, values.getCount(), distinctValues.getCount(), page);
     return true;
@@ -278,19 +286,29 @@ final class ColumnWriter {
     isDictionaryOpen = false;
   }
 
-  /** Returns the dictionary's final size, if its growth decays as it did over the last page. */
-  private double projectDictionaryBytes(int previousCount) {
-    ValueBuffer distinctValues = dictionary.getValues();
-    double newCount = distinctValues.getCount() - previousCount;
-    double sizeBytes = (double) distinctValues.getSizeBytes();
-    if (newCount < MINIMUM_PROJECTED_COUNT) {
+  /** Returns the dictionary's final size, if its growth decays as in the page's second half. */
+  private double projectDictionaryBytes(long[] ids, int previousCount) {
+    int distinctCount = dictionary.getValues().getCount();
+    double sizeBytes = (double) dictionary.getValues().getSizeBytes();
+    if (distinctCount - previousCount < MINIMUM_PROJECTED_COUNT) {
       return sizeBytes;
     }
-    double growthRate = newCount / values.getCount();
-    double decay = Math.min(1, growthRate / previousGrowthRate);
-    previousGrowthRate = growthRate;
-    double pageCount = Math.min(decay / (1 - decay), (double) PROJECTED_VALUE_COUNT / entryCount);
-    return sizeBytes * (1 + pageCount * newCount / distinctValues.getCount());
+    // Ids are assigned in order of first appearance.
+    int quarter = values.getCount() / 4;
+    long halfCount = 1 + findMaximum(ids, 0, 2 * quarter, previousCount - 1L);
+    long laterCount = 1 + findMaximum(ids, 2 * quarter, 3 * quarter, halfCount - 1);
+    double newCount = (double) (distinctCount - laterCount);
+    double decay = Math.min(1, newCount / (double) (laterCount - halfCount + 1));
+    double quarterCount = Math.min(decay / (1 - decay), 4.0 * PROJECTED_VALUE_COUNT / entryCount);
+    return sizeBytes * (1 + quarterCount * newCount / distinctCount);
+  }
+
+  private static long findMaximum(long[] ids, int start, int end, long initial) {
+    long maximum = initial;
+    for (int index = start; index < end; index++) {
+      maximum = Math.max(maximum, ids[index]);
+    }
+    return maximum;
   }
 
   private Encoding writeValues(ValueBuffer values, ByteSink page) {

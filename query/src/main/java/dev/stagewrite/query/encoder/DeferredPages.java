@@ -31,9 +31,9 @@ final class DeferredPages {
   @SuppressWarnings("ArrayRecordComponent") // Never compared; lists would box every value.
   record Page(int entryCount, byte[] levels, int[] positions) {}
 
-  private DeferredPages(long firstValue, long step) {
+  private DeferredPages(long centralValue, long step) {
     this.step = step;
-    base = firstValue - (step << (POSITION_BITS - 1));
+    base = centralValue - (step << (POSITION_BITS - 1));
     inverseOddFactor =
         BigInteger.valueOf(step >> Long.numberOfTrailingZeros(step))
             .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
@@ -41,8 +41,9 @@ final class DeferredPages {
   }
 
   /**
-   * Returns an empty instance for the range around the first of {@code values}. Returns null if
-   * they are few or mostly ascend, since PLAIN pages of those compress better than dictionary ids.
+   * Returns an empty instance for the range around the first few of {@code values}. Returns null if
+   * there are too few or they mostly ascend, since PLAIN pages of those compress better than
+   * dictionary ids.
    */
   static @Nullable DeferredPages createFor(ValueBuffer values) {
     if (values.getCount() < PROBE_COUNT) {
@@ -50,14 +51,18 @@ final class DeferredPages {
     }
     long[] words = values.getWords();
     long step = 0;
+    long lowest = words[0];
+    long highest = words[0];
     int descentCount = 0;
     for (int index = 1; index < PROBE_COUNT; index++) {
       descentCount += words[index] < words[index - 1] ? 1 : 0;
+      lowest = Math.min(lowest, words[index]);
+      highest = Math.max(highest, words[index]);
       step = step == 1 ? 1 : findCommonDivisor(words[index] - words[0], step);
     }
     return descentCount < PROBE_COUNT / 16 || step >>> (Long.SIZE - POSITION_BITS) != 0
         ? null
-        : new DeferredPages(words[0], step);
+        : new DeferredPages(lowest + (highest - lowest) / step / 2 * step, step);
   }
 
   private static long findCommonDivisor(long first, long second) {

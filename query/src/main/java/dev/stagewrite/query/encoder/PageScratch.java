@@ -33,10 +33,10 @@ final class PageScratch implements AutoCloseable {
     ADJACENT_MATCHES(1, 7, 6),
     /** A table that fits the L1 cache; best for codes and text with a fixed structure. */
     NEAR_MATCHES(1, 7, 10),
-    /** Matches of 4 bytes, as among timestamps of whole seconds. */
-    SHORT_MATCHES(1, 4, 10),
     /** Level 1. */
-    FAR_MATCHES(1, 0, 0);
+    FAR_MATCHES(1, 0, 0),
+    /** Matches of 4 bytes, as among timestamps of whole seconds. */
+    SHORT_MATCHES(1, 4, 10);
 
     private final int level;
     private final int minimumMatchBytes;

@@ -41,11 +41,11 @@ final class ValueDictionary {
   }
 
   /**
-   * Writes the id of each value of {@code source}. Stops and returns false once there are more than
-   * {@code maximumCount} distinct values, or once a first page starts with almost no repeated
-   * value.
+   * Writes the id of each value of {@code source}. Stops once there are more than {@code
+   * maximumCount} distinct values, or once a first page starts with almost no repeated value.
+   * Returns the number of ids written.
    */
-  boolean encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
+  int encodeValues(ValueBuffer source, long[] ids, int maximumCount) {
     boolean wasEmpty = values.getCount() == 0;
     for (int index = 0; index < source.getCount(); index++) {
       index = source.isBinary() ? findStrings(source, index, ids) : findNumbers(source, index, ids);
@@ -59,13 +59,13 @@ final class ValueDictionary {
                 && values.getCount() == PROBE_COUNT
                 && wasEmpty
                 && index < PROBE_COUNT + PROBE_COUNT / 32)) {
-          return false;
+          return index;
         }
         ids[index] = values.getCount();
         addValue(source, index);
       }
     }
-    return true;
+    return source.getCount();
   }
 
   /**
