@@ -9,6 +9,7 @@ import dev.stagewrite.query.relation.JoinKey;
 import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,13 +91,22 @@ final class JoinRewriter {
         && (rejectsNull(filter.input(), column)
             || filter.conditions().stream()
                 .map(Expression::getTree)
-                .anyMatch(tree -> isNotNullTest(tree, column)));
+                .anyMatch(tree -> isNotNullTest(tree, filter, column)));
   }
 
-  /** DuckDB leaves one of these in place of a correlated equality. */
-  private static boolean isNotNullTest(JsonNode tree, String column) {
+  /**
+   * DuckDB leaves one of these in place of a correlated equality. A UNION whose member is NULL is
+   * neither NULL nor equal to itself, but no input has that type.
+   */
+  private static boolean isNotNullTest(JsonNode tree, Filter filter, String column) {
     return switch (PlanJson.getType(tree)) {
-      case "OPERATOR_IS_NOT_NULL" -> isColumn(tree.path("children").path(0), column);
+      case "OPERATOR_IS_NOT_NULL" ->
+          isColumn(tree.path("children").path(0), column)
+              && filter
+                  .streamOperators()
+                  .anyMatch(
+                      operator ->
+                          operator instanceof Scan scan && scan.listColumns().contains(column));
       case "COMPARE_EQUAL" ->
           isColumn(tree.path("left"), column) && isColumn(tree.path("right"), column);
       default -> false;

@@ -52,7 +52,7 @@ class JoinRewriteTest {
           false | full join  | FROM history FULL JOIN recent USING (id)
           false | anti join  | FROM history h WHERE NOT EXISTS (FROM recent r WHERE h.id = r.id)
           false | anti join  | FROM recent r WHERE NOT EXISTS (FROM history h WHERE h.id IS NOT DISTINCT FROM r.id AND v % 2 = 0)
-          false | semi join  | FROM recent r SEMI JOIN (FROM (SELECT [nullif(id, 3)] AS ids FROM history) WHERE ids IS NOT NULL) ON [r.id] IS NOT DISTINCT FROM ids
+          false | semi join  | FROM recent r SEMI JOIN (FROM (SELECT any_value(union_value(n := id)) AS u FROM history GROUP BY v) WHERE u IS NOT NULL) ON union_value(n := r.id) IS NOT DISTINCT FROM u
           false | mark join  | FROM recent WHERE id NOT IN (SELECT id FROM history WHERE v % 2 = 0)
           """)
   void prunesOnlyRowsThatCannotAffectTheResult(boolean isPruned, String expectedJoin, String sql) {
