@@ -33,6 +33,9 @@ public record ExchangeSizer(SizingSettings settings) {
   /** With this many batches for each slot, most fetches overlap an earlier batch's computation. */
   private static final int OVERLAP_ROUND_COUNT = 4;
 
+  /** A batch of this size computes for about 100 ms, which is ten times its fixed cost. */
+  private static final long MINIMUM_OVERLAP_BATCH_BYTES = 12_000_000;
+
   /** Batches are not divided for overlap if their stage would then send more requests. */
   private static final int MAXIMUM_OVERLAP_READ_COUNT = 2_000_000;
 
@@ -95,7 +98,7 @@ public record ExchangeSizer(SizingSettings settings) {
               divideUp(requiredCount, slotCount),
               Math.min(
                   Math.min(OVERLAP_ROUND_COUNT, MAXIMUM_OVERLAP_READ_COUNT / reads / slotCount),
-                  2 * sizeBytes / USUAL_BATCH_BYTES / slotCount));
+                  sizeBytes / MINIMUM_OVERLAP_BATCH_BYTES / slotCount));
       count =
           Math.max(
               requiredCount,
