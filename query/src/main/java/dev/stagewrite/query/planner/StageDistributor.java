@@ -46,6 +46,7 @@ final class StageDistributor {
   private final PlannerSettings settings;
   private final ExchangePlanner exchanges;
   private final AggregatePlanner aggregates;
+  private final SurrogateKeyPlanner surrogateKeys;
   private final WindowPlanner windows;
   private final JoinPlanner joins;
   private final List<Operator> allOperators;
@@ -62,6 +63,7 @@ final class StageDistributor {
     this.settings = settings;
     this.exchanges = new ExchangePlanner(factory, context.divider(), settings);
     this.aggregates = new AggregatePlanner(factory, exchanges);
+    this.surrogateKeys = new SurrogateKeyPlanner(context, exchanges, aggregates, settings);
     this.windows =
         new WindowPlanner(
             factory,
@@ -99,7 +101,7 @@ final class StageDistributor {
       return planFiltered(project.input(), renameConditions(conditions, oldNames))
           .addOperator(project);
     } else if (operator instanceof Aggregate aggregate) {
-      return aggregates.planAggregate(aggregate, planOperator(aggregate.input()));
+      return surrogateKeys.planAggregate(aggregate, planOperator(aggregate.input()));
     } else if (operator instanceof Distinct distinct) {
       return aggregates.planDistinct(distinct, planOperator(distinct.input()));
     } else if (operator instanceof Window window) {
