@@ -1,9 +1,8 @@
 package dev.stagewrite.query.parquet;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.InvalidParquetMetadataException;
@@ -12,15 +11,16 @@ import org.apache.parquet.format.Util;
 
 /** Iterates over the page headers of a column chunk in a local file. */
 public final class PageHeaderReader {
-  private static final int BUFFER_BYTES = 512;
+  private static final int BUFFER_BYTES = 1024;
 
   private final FileChannel channel;
   private final ColumnMetaData column;
   private final long endOffset;
+  private final HeaderInput input = new HeaderInput();
   private long nextOffset;
   private long bodyOffset;
 
-  /** Starts before the first page. Reading changes the position of {@code channel}. */
+  /** Starts before the first page. */
   public PageHeaderReader(FileChannel channel, ColumnMetaData column) {
     this.channel = channel;
     this.column = column;
@@ -35,14 +35,14 @@ public final class PageHeaderReader {
 
   /** Returns the header of the next page, whose body lies within the chunk. */
   public PageHeader readHeader() throws IOException {
-    HeaderInput input = new HeaderInput(Channels.newInputStream(channel.position(nextOffset)));
+    input.offset = nextOffset;
     PageHeader header;
     try {
       header = Util.readPageHeader(input);
     } catch (InvalidParquetMetadataException e) {
       throw new IOException(e.getMessage(), e);
     }
-    bodyOffset = channel.position() - input.countUnreadBytes();
+    bodyOffset = input.offset;
     nextOffset = bodyOffset + header.getCompressed_page_size();
     if (nextOffset > endOffset) {
       throw new IOException(
@@ -56,13 +56,40 @@ public final class PageHeaderReader {
     return bodyOffset;
   }
 
-  private static final class HeaderInput extends BufferedInputStream {
-    HeaderInput(InputStream input) {
-      super(input, BUFFER_BYTES);
+  /**
+   * Thrift reads single bytes, for each of which a BufferedInputStream would lock. The buffer often
+   * holds the next header too.
+   */
+  private final class HeaderInput extends InputStream {
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private long bufferOffset;
+    private long bufferEnd;
+
+    /** The file offset of the next byte, which never decreases. */
+    private long offset;
+
+    @Override
+    public int read() throws IOException {
+      if (offset >= bufferEnd) {
+        bufferOffset = offset;
+        bufferEnd = offset + channel.read(ByteBuffer.wrap(buffer), offset);
+      }
+      return offset < bufferEnd ? buffer[(int) (offset++ - bufferOffset)] & 0xff : -1;
     }
 
-    int countUnreadBytes() {
-      return count - pos;
+    @Override
+    public int read(byte[] target, int start, int length) throws IOException {
+      int first = length == 0 ? 0 : read();
+      if (length == 0 || first < 0) {
+        return first;
+      }
+      target[start] = (byte) first;
+      int count = (int) Math.min(length - 1L, bufferEnd - offset);
+      if (count > 0) {
+        System.arraycopy(buffer, (int) (offset - bufferOffset), target, start + 1, count);
+        offset += count;
+      }
+      return 1 + count;
     }
   }
 }
