@@ -193,7 +193,12 @@ public final class CorrectionPlanner {
         new CorrectionStages(
             createCorrection(Optional.of(head), schema, selection, null, List.of()),
             listTextColumns(selection.input(), schema));
-    plans.add(stages.createRewriteStage("", List.of(), List.of()));
+    StagePlan rewriteStage = stages.createRewriteStage("", List.of(), List.of());
+    // A file of an earlier partition spec can hold several of today's partitions.
+    plans.add(
+        sortFieldIds.isEmpty() && head.metadata().specs().size() == 1
+            ? rewriteStage.withSink(new TableSink(TableSink.Arrangement.COPIED_FILES, 0))
+            : rewriteStage);
     definitions.add(
         StageDefinition.ofFixed(
             CompactionSelector.divideGroups(

@@ -11,9 +11,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the chunks of a result as Iceberg data files, with one writer for each partition. */
@@ -26,7 +28,6 @@ public final class ChunkEncoder implements AutoCloseable {
 
   private final FileOptions options;
   private final ParquetSchema schema;
-  private final List<FieldReader> readers;
   private final Partitioner partitioner;
   private final PageScratch scratch;
   private final LongSupplier memoryLimitBytes;
@@ -38,6 +39,8 @@ public final class ChunkEncoder implements AutoCloseable {
 
   private Entries rows = Entries.ofRange(0, 0);
   private long retainedBytes;
+  private List<FieldReader> readers;
+  private @Nullable PageCopier copier;
 
   /** Creates an encoder that passes each finished file to {@code sink}. */
   public ChunkEncoder(
@@ -54,20 +57,35 @@ public final class ChunkEncoder implements AutoCloseable {
     scratch = PageScratch.acquireScratch();
   }
 
+  /**
+   * Takes some columns from {@code pageCopier} in place of their vectors, from the first chunk on.
+   */
+  public void setPageCopier(PageCopier pageCopier) {
+    copier = pageCopier;
+    Set<String> copiedNames = pageCopier.getColumnNames();
+    readers =
+        IntStream.range(0, readers.size())
+            .filter(
+                index -> !copiedNames.contains(options.spec().schema().columns().get(index).name()))
+            .mapToObj(readers::get)
+            .toList();
+  }
+
   /** Writes a chunk in slices, so that large values overshoot neither a page nor a row group. */
   public void writeChunk(IntFunction<ByteBuffer> vectors, int rowCount) {
     long sizeBytes = FieldReader.loadVectors(readers, vectors, rowCount);
     long sliceCount =
         1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + options.targetFileSizeBytes() / 12);
     int sliceLength = (int) Math.max(1, rowCount / sliceCount);
-    for (int firstRow = 0; firstRow < rowCount; firstRow += sliceLength) {
+    for (int firstRow = 0; firstRow < rowCount; firstRow += rows.count()) {
       int count = Math.min(sliceLength, rowCount - firstRow);
+      count = copier == null ? count : copier.limitRowCount(count);
       if (rows.count() != count || rows.indexes()[0] != firstRow) {
         rows = Entries.ofRange(firstRow, count);
       }
       partitioner.splitRows(rows, this::writeRows);
       long limitBytes = memoryLimitBytes.getAsLong();
-      if (retainedBytes > limitBytes) {
+      if (retainedBytes > limitBytes && hasAlignedColumns()) {
         reduceMemory(limitBytes / 8 * 7);
       }
     }
@@ -77,7 +95,17 @@ public final class ChunkEncoder implements AutoCloseable {
     PartitionWriter writer = writers.computeIfAbsent(partition, this::startPartition);
     retainedBytes -= writer.getRetainedBytes();
     writer.writeRows(readers, partitionRows);
+    if (copier != null) {
+      copier.addRows(writer, partitionRows.count());
+    }
+    if (hasAlignedColumns()) {
+      writer.flushFullRowGroup();
+    }
     retainedBytes += writer.getRetainedBytes();
+  }
+
+  private boolean hasAlignedColumns() {
+    return copier == null || copier.isAtRowGroupEnd();
   }
 
   private PartitionWriter startPartition(List<@Nullable Object> partition) {
@@ -122,6 +150,9 @@ public final class ChunkEncoder implements AutoCloseable {
 
   /** Emits the files of all remaining rows. */
   public void finishFiles() {
+    if (copier != null) {
+      copier.checkAllRowsAdded();
+    }
     for (List<@Nullable Object> partition : List.copyOf(writers.keySet())) {
       PartitionWriter writer = finishPartition(partition);
       spareWriters.add(writer);

@@ -64,6 +64,14 @@ final class ColumnChunk {
         frame);
   }
 
+  /** Appends the headers and bodies of all pages of another chunk. */
+  void copyPages(PageCopier.Chunk source, ByteBuffer pages) {
+    pageCounts.merge(Encoding.PLAIN, source.pageCount(), Integer::sum);
+    buffers.add(pages);
+    uncompressedSizeBytes += source.uncompressedBytes();
+    statistics.addChunk(source.metadata());
+  }
+
   /** Adds the dictionary before the data pages, if one of them uses it. */
   void addDictionaryPage(ValueBuffer values) {
     if (pageCounts.containsKey(Encoding.RLE_DICTIONARY)) {

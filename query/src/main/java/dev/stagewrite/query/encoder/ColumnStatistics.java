@@ -3,11 +3,13 @@ package dev.stagewrite.query.encoder;
 import dev.stagewrite.core.job.FileMetrics;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Comparator;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.UnicodeUtil;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class ColumnStatistics {
   private long sizeBytes;
   private @Nullable Object minimum;
   private @Nullable Object maximum;
+  private boolean hasExactBounds = true;
 
   ColumnStatistics(LeafColumn column) {
     this.column = column;
@@ -72,6 +75,25 @@ final class ColumnStatistics {
     } else {
       addIntegerBounds(values.getWords(), values.getCount());
     }
+  }
+
+  /** Adds what a footer states about a chunk of a flat column that cannot hold NaN. */
+  void addChunk(ColumnMetaData metadata) {
+    Statistics stated = metadata.getStatistics();
+    entryCount += metadata.getNum_values();
+    nullCount += stated.getNull_count();
+    sizeBytes += metadata.getTotal_compressed_size();
+    if (stated.getNull_count() != metadata.getNum_values()) {
+      addRange(fromPlainValue(stated.getMin_value()), fromPlainValue(stated.getMax_value()));
+      hasExactBounds &= stated.isIs_min_value_exact() && stated.isIs_max_value_exact();
+    }
+  }
+
+  private Object fromPlainValue(byte[] value) {
+    ByteBuffer buffer = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+    return column.isBinary()
+        ? column.toObject(value)
+        : column.toObject(value.length == Integer.BYTES ? buffer.getInt() : buffer.getLong());
   }
 
   void addStatistics(ColumnStatistics other) {
@@ -193,8 +215,12 @@ final class ColumnStatistics {
         && upper != null
         && !(column.type() instanceof Types.FixedType fixed
             && fixed.length() > FOOTER_BOUND_LENGTH)) {
-      statistics.setMin_value(toPlainValue(lower)).setIs_min_value_exact(lower.equals(minimum));
-      statistics.setMax_value(toPlainValue(upper)).setIs_max_value_exact(upper.equals(maximum));
+      statistics
+          .setMin_value(toPlainValue(lower))
+          .setIs_min_value_exact(hasExactBounds && lower.equals(minimum));
+      statistics
+          .setMax_value(toPlainValue(upper))
+          .setIs_max_value_exact(hasExactBounds && upper.equals(maximum));
     }
     return statistics;
   }

@@ -122,6 +122,11 @@ final class ColumnWriter {
     definitionLevels.setSize(end);
   }
 
+  /** Appends pages to a column for which {@link #writeEntries} is never called. */
+  void copyPages(PageCopier.Chunk source, ByteBuffer pages) {
+    chunk.copyPages(source, pages);
+  }
+
   void releaseBuffers() {
     flushPage();
     values = new ValueBuffer(values.isBinary());

@@ -17,7 +17,7 @@ final class PartitionWriter {
   /** Readers skip sorted rows by row group, and ignore page indexes (journal/file-layout.md). */
   private static final int SORTED_ROW_GROUP_ROW_COUNT = 1 << 18;
 
-  private static final long MAXIMUM_ROW_GROUP_BYTES = 64L << 20;
+  static final long MAXIMUM_ROW_GROUP_BYTES = 64L << 20;
   private static final int MINIMUM_ROW_GROUPS_PER_FILE = 3;
 
   /** The size, relative to the target, above which the remaining rows become two files. */
@@ -74,6 +74,14 @@ final class PartitionWriter {
       reader.readLeaves(rows, leafWriter);
     }
     pendingRowCount += rows.count();
+  }
+
+  void copyPages(LeafColumn column, PageCopier.Chunk source, ByteBuffer pages) {
+    columns[column.index()].copyPages(source, pages);
+  }
+
+  /** Finishes a full row group, and full files. Every column must have all rows so far. */
+  void flushFullRowGroup() {
     updateSizes();
     if (pendingRowCount >= rowGroupRowCount || hasFullRowGroup()) {
       finishRowGroup();

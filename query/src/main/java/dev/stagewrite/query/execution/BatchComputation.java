@@ -146,6 +146,7 @@ final class BatchComputation implements AutoCloseable {
 
   private void runPasses(BatchEngine engine, List<BatchSource> sources, int passCount) {
     StagePlan stage = task.getStage();
+    sink.prepareSources(sources);
     List<BatchSource> orderedSources = new ArrayList<>(sources);
     // A stage of one batch does not recover the time that compiling the scan function takes.
     selectSources(sources, SplitScan.class)

@@ -3,11 +3,15 @@ package dev.stagewrite.query.execution;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.exchange.block.KeyFilter;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the result of one execution of a batch, under an attempt of its own. */
 interface BatchSink extends AutoCloseable {
+  /** Is called once, before any view of the batch's sources exists. */
+  default void prepareSources(List<BatchSource> sources) {}
+
   /** Runs the stage's SQL for one pass, and encodes its rows. */
   void addRows(BatchQuery query, @Nullable KeyFilter keyFilter);
 

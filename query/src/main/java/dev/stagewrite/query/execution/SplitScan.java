@@ -1,6 +1,9 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.encoder.FileOptions;
+import dev.stagewrite.query.encoder.PageCopier;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
@@ -13,8 +16,10 @@ import dev.stagewrite.query.scan.EnumColumns;
 import dev.stagewrite.query.scan.ReaderSelector;
 import dev.stagewrite.query.scan.ScanRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One batch's files of a SPLIT scan. Their reader follows from the plan and the files alone. */
@@ -27,6 +32,7 @@ final class SplitScan implements BatchSource {
   private final BatchInput split;
   private final FetchedInput files;
   private @Nullable ScanRequest scanRequest;
+  private Set<String> skippedColumns = Set.of();
 
   SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
     this.source = source;
@@ -37,6 +43,29 @@ final class SplitScan implements BatchSource {
 
   long getSizeBytes() {
     return split.sumSizeBytes();
+  }
+
+  /**
+   * Returns a copier of the columns whose pages need no decoding, and makes them NULL in the view.
+   */
+  Optional<PageCopier> skipCopyableColumns(FileOptions options) {
+    if (split.files().stream().anyMatch(file -> file.deletes() != null)) {
+      return Optional.empty();
+    }
+    Set<String> names =
+        input.columns().stream()
+            .filter(column -> files.isUnconverted(column.name(), column.type()))
+            .map(Column::name)
+            .collect(Collectors.toSet());
+    Optional<PageCopier> copier =
+        files
+            .findOnlyFile()
+            .flatMap(
+                file ->
+                    PageCopier.findCopier(
+                        options, file.path(), file.schema(), file.rowGroups(), names));
+    skippedColumns = copier.map(PageCopier::getColumnNames).orElse(Set.of());
+    return copier;
   }
 
   /**
@@ -51,6 +80,7 @@ final class SplitScan implements BatchSource {
     if (scan == null) {
       return ScanReader.DUCKDB;
     }
+    scan.file().skipColumns(skippedColumns);
     if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
       scan.selectEnumColumns(source.enumCandidates(), otherLabels.get());
     }
@@ -94,7 +124,9 @@ final class SplitScan implements BatchSource {
         source.viewName(),
         InputViews.formatSelect(
             input,
-            source.columns(),
+            source.columns().stream()
+                .filter(name -> !skippedColumns.contains(name))
+                .collect(Collectors.toSet()),
             keyRange == null
                 ? rowsSql
                 : "FROM (" + rowsSql + ") WHERE " + keyRange.formatCondition()));

@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
+import dev.stagewrite.query.encoder.PageCopier;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
@@ -43,6 +44,7 @@ final class TableOutput implements BatchSink {
   private final AtomicLong sizeBytes = new AtomicLong();
   private long waitingBytes;
   private @Nullable ResultWriter writer;
+  private @Nullable PageCopier copier;
 
   TableOutput(
       Job job,
@@ -58,6 +60,14 @@ final class TableOutput implements BatchSink {
   }
 
   @Override
+  public void prepareSources(List<BatchSource> sources) {
+    if (((TableSink) stage.sink()).arrangement() == TableSink.Arrangement.COPIED_FILES
+        && sources.get(0) instanceof SplitScan scan) {
+      copier = scan.skipCopyableColumns(options).orElse(null);
+    }
+  }
+
+  @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     if (!waitingFiles.isEmpty()) {
       startUpload();
@@ -65,6 +75,9 @@ final class TableOutput implements BatchSink {
     ResultStream rows = query.prepareQuery(stage.sql());
     if (writer == null) {
       writer = new ResultWriter(rows, options, this::addFile);
+      if (copier != null) {
+        writer.setPageCopier(copier);
+      }
     }
     DirectView view = query.getDirectView();
     if (view != null && view.isRenamedBy(stage.sql(), writer.getColumnNames())) {

@@ -250,7 +250,8 @@ public final class ParquetFooter {
     return offset;
   }
 
-  static long getOffset(ColumnMetaData column) {
+  /** Returns the position of the first page of a chunk. */
+  public static long getOffset(ColumnMetaData column) {
     long dictionaryOffset = column.getDictionary_page_offset();
     return dictionaryOffset >= MAGIC_BYTES
             && (dictionaryOffset < column.getData_page_offset()

@@ -14,7 +14,12 @@ public record TableSink(Arrangement arrangement, long fileSizeBytes) implements 
     /** They are hashed by table partition. Several batches may divide a large one. */
     TABLE_PARTITIONS,
     /** They are in ranges of the sort order. */
-    SORT_RANGES
+    SORT_RANGES,
+    /**
+     * There is no such source. The SQL returns the rows of its only scan, unchanged and in order,
+     * and each file holds one table partition.
+     */
+    COPIED_FILES
   }
 
   /** Creates a sink that does not affect the sizes of batches. */

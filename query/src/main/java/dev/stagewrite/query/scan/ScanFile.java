@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
@@ -37,6 +39,7 @@ public final class ScanFile {
   private final ByteBuffer mapping;
   private final List<ScanColumn> columns = new ArrayList<>();
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
+  private final Set<String> skippedNames = new TreeSet<>();
   private EnumColumns enumColumns = EnumColumns.NONE;
   private long rowCount;
   private int pageCount;
@@ -190,6 +193,20 @@ public final class ScanFile {
                     * Math.max(8, column.getVectorBytes());
     return (sizeBytes / blockCount + dictionaryBytes) * (column.isString() ? STRING_COPY_COUNT : 1)
         + lengthBytes;
+  }
+
+  /** Removes columns that the query does not read. At least one other column must remain. */
+  public void skipColumns(Set<String> names) {
+    for (int index = columns.size() - 1; index >= 0; index--) {
+      if (names.contains(columns.get(index).getName())) {
+        skippedNames.add(columns.remove(index).getName());
+        pagesByColumn.remove(index);
+      }
+    }
+  }
+
+  Set<String> getSkippedNames() {
+    return skippedNames;
   }
 
   public Signature getSignature() {

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.scan;
 
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.predicate.RowPredicate;
@@ -49,6 +50,13 @@ public record ScanRequest(FetchedInput input, ScanFile file, Map<String, ValueSe
 
   /** Returns a SELECT of the columns of {@link FetchedInput#getSelectSql}. */
   public String formatSelect() {
-    return input.formatSelectFrom(ScanFunction.CALL_SQL, file.getEnumColumns().names());
+    String sourceSql =
+        file.getSkippedNames().isEmpty()
+            ? ScanFunction.CALL_SQL
+            : file.getSkippedNames().stream()
+                .map(name -> ", NULL AS " + Sql.quoteIdentifier(name))
+                .collect(
+                    Collectors.joining("", "(SELECT *", " FROM " + ScanFunction.CALL_SQL + ")"));
+    return input.formatSelectFrom(sourceSql, file.getEnumColumns().names());
   }
 }

@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.encoder.ChunkEncoder;
 import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
+import dev.stagewrite.query.encoder.PageCopier;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.MemoryBudget;
 import dev.stagewrite.query.type.SqlType;
@@ -84,6 +85,11 @@ public final class ResultWriter implements AutoCloseable {
   /** Runs a prepared query, and adds its rows to the open files. */
   public void writeRows(ResultStream result) {
     result.readChunks(encoder::writeChunk);
+  }
+
+  /** As {@link ChunkEncoder#setPageCopier}. */
+  public void setPageCopier(PageCopier copier) {
+    encoder.setPageCopier(copier);
   }
 
   /** Adds a chunk with the result's columns to the open files. */
