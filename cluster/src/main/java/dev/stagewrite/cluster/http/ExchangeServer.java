@@ -86,6 +86,8 @@ public final class ExchangeServer implements AutoCloseable {
   }
 
   private void serveRequest(HttpServerRequest request) {
+    // A reader resets its connection to cancel a request, which is no error of this worker.
+    request.connection().exceptionHandler(failure -> {});
     String path = String.valueOf(request.path());
     if (!isAuthorized(path, String.valueOf(request.getHeader("Authorization")))) {
       request.response().setStatusCode(403).end();
