@@ -13,6 +13,7 @@ import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.relation.Window;
 import java.util.Set;
 
 /** Proves that repeated evaluations of an operator agree. */
@@ -54,6 +55,44 @@ final class Determinism {
   /** Returns whether equal sources give the same rows, in any order. */
   static boolean repeatsRows(Operator root) {
     return root.streamOperators().allMatch(Determinism::makesNoChoice);
+  }
+
+  /** As {@link #repeatsRows}, but the operators may number the rows of input files. */
+  static boolean repeatsRowsOnOneThread(Subplan subplan) {
+    return subplan
+        .root()
+        .streamOperators()
+        .allMatch(operator -> makesNoChoice(operator) || numbersInputRows(subplan, operator));
+  }
+
+  /** Returns whether the result may depend on the order in which exchanged rows arrive. */
+  static boolean dependsOnExchangeOrder(Subplan subplan) {
+    return subplan
+        .root()
+        .streamOperators()
+        .anyMatch(operator -> operator.isOrderSensitive() && !numbersInputRows(subplan, operator));
+  }
+
+  /** Returns whether {@code operator} only numbers rows whose order the input files fix. */
+  private static boolean numbersInputRows(Subplan subplan, Operator operator) {
+    return operator instanceof Window window
+        && DeduplicationPlanner.isRowNumbering(window)
+        && window.calls().size() == 1
+        && window.listKeyColumns().isEmpty()
+        && repeatsOrder(window.input())
+        && window
+            .streamOperators()
+            .filter(leaf -> leaf.listInputs().isEmpty())
+            .allMatch(leaf -> isInputScan(subplan, leaf));
+  }
+
+  private static boolean isInputScan(Subplan subplan, Operator operator) {
+    return operator instanceof Scan scan
+        && subplan.sources().stream()
+            .anyMatch(
+                source ->
+                    source instanceof Source.InputScan
+                        && source.viewName().equals(scan.sourceName()));
   }
 
   /** As {@link #repeatsRows}, but the last digits of floating-point aggregates may differ. */

@@ -63,6 +63,10 @@ final class StageGraphBuilder {
   private final Set<PendingStage> partitionedStages = new HashSet<>();
   private final IdentityHashMap<Subplan, Double> inlinedBroadcastRowCounts =
       new IdentityHashMap<>();
+
+  /** The stages whose row order reaches an operator that depends on it (rule 13). */
+  private final Set<PendingStage> orderedStages = new HashSet<>();
+
   private boolean isOrderSensitive;
 
   StageGraphBuilder(PlanningContext context, SizingSettings sizing) {
@@ -84,13 +88,16 @@ final class StageGraphBuilder {
       throw new UnsupportedPlanException(
           "a plan with the columns " + columns + " in place of " + expectedColumns);
     }
-    addStage(subplan, sql, new TableSink(), null);
+    addStage(subplan, sql, new TableSink(), /* isOrderNeeded= */ false, null);
     return new PlannedGraph(stages, batches);
   }
 
   /** A join's build side precedes its probe side, whose stage record depends on it. */
   private void collectProducers(Subplan subplan, Set<PendingStage> producers) {
     isOrderSensitive |= subplan.root().streamOperators().anyMatch(Operator::isOrderSensitive);
+    if (Determinism.dependsOnExchangeOrder(subplan)) {
+      markOrdered(subplan);
+    }
     subplan.joinOptions().forEach(option -> recordExpectedBroadcast(subplan, option));
     List<Source> sources = new ArrayList<>(subplan.sources());
     sources.sort(
@@ -111,6 +118,14 @@ final class StageGraphBuilder {
     }
   }
 
+  private void markOrdered(Subplan consumer) {
+    for (Source source : consumer.sources()) {
+      if (source instanceof Source.StageResult result && orderedStages.add(result.producer())) {
+        markOrdered(result.producer().getSubplan());
+      }
+    }
+  }
+
   private void addExchangeStage(PendingStage stage) {
     Subplan subplan = stage.getSubplan();
     List<String> names = subplan.root().listColumns();
@@ -127,6 +142,7 @@ final class StageGraphBuilder {
         subplan,
         sql,
         sink,
+        orderedStages.contains(stage),
         unreducedRoot == null || sink.keyColumns().isEmpty() ? null : printer.apply(unreducedRoot));
   }
 
@@ -168,7 +184,11 @@ final class StageGraphBuilder {
   }
 
   private ExchangeSink getSink(Source.StageResult source) {
-    return (ExchangeSink) stages.get(requireNonNull(indexes.get(source.producer()))).sink();
+    return (ExchangeSink) getStage(source).sink();
+  }
+
+  private StagePlan getStage(Source.StageResult source) {
+    return stages.get(requireNonNull(indexes.get(source.producer())));
   }
 
   private List<ExchangeColumn> describeColumns(String sql) {
@@ -193,7 +213,11 @@ final class StageGraphBuilder {
   }
 
   private void addStage(
-      Subplan subplan, String sql, StageSink sink, @Nullable String unreducedSql) {
+      Subplan subplan,
+      String sql,
+      StageSink sink,
+      boolean isOrderNeeded,
+      @Nullable String unreducedSql) {
     List<Operator> operators = subplan.root().streamOperators().toList();
     List<BatchDescription> stageBatches =
         ScanDivider.listBatches(
@@ -220,7 +244,7 @@ final class StageGraphBuilder {
             sink,
             (long) subplan.estimateInputBytes(),
             (long) subplan.estimateOutputBytes(),
-            findReproducibility(subplan.root(), sink),
+            findReproducibility(subplan, sink, isOrderNeeded),
             operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
             StageHints.of(
                 listDisabledOptimizers(operators),
@@ -317,8 +341,17 @@ final class StageGraphBuilder {
         source.mode());
   }
 
-  private Reproducibility findReproducibility(Operator root, StageSink sink) {
-    if (Determinism.repeatsOrderOnOneThread(root)) {
+  private Reproducibility findReproducibility(
+      Subplan subplan, StageSink sink, boolean isOrderNeeded) {
+    Operator root = subplan.root();
+    // The replacement of a SAME_ROWS source may have another order.
+    boolean hasStableSourceOrder =
+        subplan.sources().stream()
+            .noneMatch(
+                source ->
+                    source instanceof Source.StageResult result
+                        && getStage(result).reproducibility() == Reproducibility.SAME_ROWS);
+    if (hasStableSourceOrder && Determinism.repeatsOrderOnOneThread(root)) {
       return Reproducibility.SAME_ORDER;
     }
     boolean isExactAggregate =
@@ -330,8 +363,9 @@ final class StageGraphBuilder {
                         INEXACT_TYPE_PATTERN
                             .matcher(column.typedNull().replace("NULL AS VARIANT", ""))
                             .find());
-    return !isOrderSensitive
-            && Determinism.repeatsRows(isExactAggregate ? root.listInputs().get(0) : root)
+    return !isOrderNeeded
+            && Determinism.repeatsRowsOnOneThread(
+                subplan.withRoot(isExactAggregate ? root.listInputs().get(0) : root))
         ? Reproducibility.SAME_ROWS
         : Reproducibility.NONE;
   }
