@@ -67,9 +67,11 @@ def time_trino(tables: list[Path], directory: Path) -> None:
     with start_trino(directory, {"lake": properties}, os.environ, []) as trino:
         trino.run_sql("CREATE SCHEMA lake.s")
         for index, table in enumerate(tables):
+            metadata_file = find_metadata(table)
+            location = StaticTable.from_metadata(str(metadata_file)).location()
             trino.run_sql(
-                f"CALL lake.system.register_table('s', 't{index}', '{table.as_uri()}',"
-                f" '{find_metadata(table).name}')"
+                f"CALL lake.system.register_table('s', 't{index}', '{location}',"
+                f" '{metadata_file.name}')"
             )
 
         def read_ids(table: Path, condition: str) -> list[int]:

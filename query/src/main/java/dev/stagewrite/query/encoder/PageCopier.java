@@ -38,8 +38,16 @@ import org.jspecify.annotations.Nullable;
  * being decoded (journal/corrections.md).
  */
 public final class PageCopier {
-  /** Smaller pages compress poorly and are slow to read, so they are encoded again. */
-  private static final int MINIMUM_MEAN_PAGE_BYTES = 32 << 10;
+  /**
+   * Pages below both sizes compress poorly and are slow to read. A column with most of its rows in
+   * such pages is encoded again.
+   */
+  private static final int SMALL_PAGE_ROW_COUNT = 2048;
+
+  private static final int SMALL_PAGE_BYTES = 128 << 10;
+
+  /** The number of chunks from which the pages of a column are judged. */
+  private static final int SAMPLED_CHUNK_COUNT = 32;
 
   private final Path path;
   private final List<CopiedRowGroup> rowGroups;
@@ -52,7 +60,8 @@ public final class PageCopier {
   private record CopiedColumn(LeafColumn leaf, List<Chunk> chunks) {}
 
   /** A column chunk that consists of PLAIN data pages of version 1, compressed with zstd. */
-  record Chunk(ColumnMetaData metadata, int pageCount, long uncompressedBytes) {}
+  record Chunk(
+      ColumnMetaData metadata, int pageCount, long uncompressedBytes, long smallPageRowCount) {}
 
   private PageCopier(Path path, List<CopiedRowGroup> rowGroups) {
     this.path = path;
@@ -152,11 +161,17 @@ public final class PageCopier {
         return;
       }
       chunks.add(chunk);
+      if (chunks.size() == Math.min(SAMPLED_CHUNK_COUNT, rowGroups.size())
+          && hasSmallPages(chunks)) {
+        return;
+      }
     }
-    if (chunks.stream().mapToLong(Chunk::uncompressedBytes).sum()
-        >= MINIMUM_MEAN_PAGE_BYTES * chunks.stream().mapToLong(Chunk::pageCount).sum()) {
-      columns.add(new CopiedColumn(leaf, chunks));
-    }
+    columns.add(new CopiedColumn(leaf, chunks));
+  }
+
+  private static boolean hasSmallPages(List<Chunk> chunks) {
+    return 2 * chunks.stream().mapToLong(Chunk::smallPageRowCount).sum()
+        > chunks.stream().mapToLong(chunk -> chunk.metadata().getNum_values()).sum();
   }
 
   private static boolean hasValidStatistics(LeafColumn leaf, ColumnMetaData metadata) {
@@ -185,6 +200,7 @@ public final class PageCopier {
       FileChannel channel, LeafColumn leaf, ColumnMetaData metadata) throws IOException {
     int pageCount = 0;
     long valueCount = 0;
+    long smallPageRowCount = 0;
     long uncompressedBytes = metadata.getTotal_compressed_size();
     for (PageHeaderReader pages = new PageHeaderReader(channel, metadata); pages.hasNextPage(); ) {
       PageHeader header = pages.readHeader();
@@ -198,10 +214,17 @@ public final class PageCopier {
         return null;
       }
       pageCount++;
-      valueCount += header.getData_page_header().getNum_values();
+      int rowCount = header.getData_page_header().getNum_values();
+      valueCount += rowCount;
+      if (rowCount < SMALL_PAGE_ROW_COUNT
+          && header.getUncompressed_page_size() < SMALL_PAGE_BYTES) {
+        smallPageRowCount += rowCount;
+      }
       uncompressedBytes += header.getUncompressed_page_size() - header.getCompressed_page_size();
       if (valueCount >= metadata.getNum_values()) {
-        return pages.hasNextPage() ? null : new Chunk(metadata, pageCount, uncompressedBytes);
+        return pages.hasNextPage()
+            ? null
+            : new Chunk(metadata, pageCount, uncompressedBytes, smallPageRowCount);
       }
     }
     return null;

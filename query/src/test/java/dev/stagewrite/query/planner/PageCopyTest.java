@@ -85,6 +85,14 @@ class PageCopyTest {
     assertThat(compactAndListCopiedColumns()).contains("text").doesNotContain("id");
   }
 
+  @Test
+  void encodesSmallPagesAgain() {
+    appendRows("SELECT md5(range::VARCHAR) AS text FROM range(300)");
+    appendRows("SELECT md5(range::VARCHAR) AS text FROM range(300, 600)");
+
+    assertThat(compactAndListCopiedColumns()).isEmpty();
+  }
+
   private void appendRows(String sql, String... partitionBy) {
     appendedQueries.add(sql);
     fixture.runJob(
