@@ -3,6 +3,7 @@ package dev.stagewrite.query.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.estimate.Estimate;
+import dev.stagewrite.query.estimate.Estimator;
 import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.relation.Aggregate;
@@ -218,7 +219,12 @@ final class JoinPlanner {
             sides.canBroadcast() && !join.isAsOf(),
             !join.type().needsUnmatchedRows(sides.isProbeLeft())
                 && sides.isBuildSelective()
-                && sides.keys().stream().noneMatch(JoinKey::isNullSafe));
+                && sides.keys().stream().noneMatch(JoinKey::isNullSafe),
+            (long)
+                Math.ceil(
+                    probe.estimateOutputBytes()
+                        / Estimator.countJoinKeys(
+                            probe.estimate(), probeKeys, build.estimate(), buildKeys)));
     Subplan joined = combineSides(sides.withInputs(probe, build));
     // A later operator that used this partitioning would prevent the broadcast.
     boolean expectsBroadcast =

@@ -107,12 +107,7 @@ record Subplan(
             .toList(),
         origins,
         estimate,
-        joinOptions.stream()
-            .map(
-                option ->
-                    new JoinOption(
-                        option.probeView(), option.buildView(), false, option.canFilterProbe()))
-            .toList());
+        joinOptions.stream().map(JoinOption::withoutBroadcast).toList());
   }
 
   /** Replaces the source that has the view name of {@code replacement}. */
