@@ -104,16 +104,11 @@ record AdaptiveJoin(
 
   /**
    * Returns whether a hash table in each of {@code batchCount} batches costs less than exchanging
-   * {@code probeBytes}, or the part of them that would pass a filter.
+   * {@code probeBytes}.
    */
   boolean shouldBroadcast(
       QueryPlan plan, StagePlan probe, ExchangeSizes build, long probeBytes, int batchCount) {
     List<StageSource> sources = inlineProbe(plan.stages().get(joinStage), probe).sources();
-    Long bytesPerKey = option.probeBytesPerKey();
-    long exchangedBytes =
-        bytesPerKey != null && shouldFilter(plan.sizing(), build, probeBytes)
-            ? Math.min(probeBytes, (long) (bytesPerKey.doubleValue() * build.rowCount()))
-            : probeBytes;
     return canBroadcast
         && sources.stream()
                 .map(source -> source.viewName().toLowerCase(Locale.ROOT))
@@ -127,7 +122,7 @@ record AdaptiveJoin(
             <= Math.max(
                 NEGLIGIBLE_BROADCAST_BYTES,
                 EXCHANGE_COST_FACTOR
-                    * exchangedBytes
+                    * probeBytes
                     / Math.max(batchCount, plan.sizing().slotCount()));
   }
 

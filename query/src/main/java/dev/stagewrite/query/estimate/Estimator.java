@@ -79,11 +79,14 @@ public final class Estimator {
       Estimate left = inputs.get(0);
       Estimate right = inputs.get(1);
       double keyCount =
-          countJoinKeys(
-              left,
-              join.keys().stream().map(JoinKey::leftColumn).toList(),
-              right,
-              join.keys().stream().map(JoinKey::rightColumn).toList());
+          Math.max(
+              left.countGroups(join.keys().stream().map(JoinKey::leftColumn).toList()),
+              right.countGroups(join.keys().stream().map(JoinKey::rightColumn).toList()));
+      // The key of the smaller side is usually unique, so the larger side has no more values.
+      keyCount =
+          Math.max(
+              1,
+              Math.min(keyCount, Math.min(left.unfilteredRowCount(), right.unfilteredRowCount())));
       return new Estimate(
           countJoinedRows(join, left.rowCount(), right.rowCount(), keyCount),
           countJoinedRows(join, left.unfilteredRowCount(), right.unfilteredRowCount(), keyCount),
@@ -100,15 +103,6 @@ public final class Estimator {
       }
     }
     return total;
-  }
-
-  /** Returns the number of values from which both sides of a join take their keys. */
-  public static double countJoinKeys(
-      Estimate left, List<String> leftKeys, Estimate right, List<String> rightKeys) {
-    double keyCount = Math.max(left.countGroups(leftKeys), right.countGroups(rightKeys));
-    // The key of the smaller side is usually unique, so the larger side has no more values.
-    return Math.max(
-        1, Math.min(keyCount, Math.min(left.unfilteredRowCount(), right.unfilteredRowCount())));
   }
 
   private static double countJoinedRows(

@@ -3,7 +3,6 @@ package dev.stagewrite.query.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.estimate.Estimate;
-import dev.stagewrite.query.estimate.Estimator;
 import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.relation.Aggregate;
@@ -219,12 +218,7 @@ final class JoinPlanner {
             sides.canBroadcast() && !join.isAsOf(),
             !join.type().needsUnmatchedRows(sides.isProbeLeft())
                 && sides.isBuildSelective()
-                && sides.keys().stream().noneMatch(JoinKey::isNullSafe),
-            (long)
-                Math.ceil(
-                    probe.estimateOutputBytes()
-                        / Estimator.countJoinKeys(
-                            probe.estimate(), probeKeys, build.estimate(), buildKeys)));
+                && sides.keys().stream().noneMatch(JoinKey::isNullSafe));
     Subplan joined = combineSides(sides.withInputs(probe, build));
     // A later operator that used this partitioning would prevent the broadcast.
     boolean expectsBroadcast =

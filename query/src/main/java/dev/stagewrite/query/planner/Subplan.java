@@ -107,7 +107,12 @@ record Subplan(
             .toList(),
         origins,
         estimate,
-        joinOptions.stream().map(JoinOption::withoutBroadcast).toList());
+        joinOptions.stream()
+            .map(
+                option ->
+                    new JoinOption(
+                        option.probeView(), option.buildView(), false, option.canFilterProbe()))
+            .toList());
   }
 
   /** Replaces the source that has the view name of {@code replacement}. */
