@@ -56,9 +56,7 @@ public final class BatchSizer {
             + Math.min(outputBytes, REQUEST_BYTES * slotCount);
     return (int)
         Math.max(
-            1,
-            Math.min(
-                OVERLAP_ROUND_COUNT, Math.round(Math.sqrt(readBytes / slotCount / overheadBytes))));
+            1, Math.min(OVERLAP_ROUND_COUNT, Math.sqrt(readBytes / slotCount / overheadBytes)));
   }
 
   /** Returns whether smaller batches in its last round would shorten a job noticeably. */

@@ -277,8 +277,11 @@ final class StageGraphBuilder {
 
   private void recordExpectedBroadcast(Subplan join, JoinOption option) {
     Subplan build = getProducer(join, option.buildView());
-    if (option.canBroadcast()
-        && build.estimateHashTableBytes() < (double) sizing.broadcastLimitBytes()) {
+    // A filter may keep far fewer rows than estimated.
+    boolean mayFit =
+        build.estimate().rowCount() < build.estimate().unfilteredRowCount()
+            || build.estimateHashTableBytes() < (double) sizing.broadcastLimitBytes();
+    if (option.canBroadcast() && mayFit) {
       inlinedBroadcastRowCounts.put(
           getProducer(join, option.probeView()),
           build.estimate().rowCount() + countBroadcastRows(join));
