@@ -117,9 +117,13 @@ public final class ChunkEncoder implements AutoCloseable {
     return writer;
   }
 
-  /** Large pages compress better, but each open column buffers one. */
+  /**
+   * Large pages compress better, but each open column buffers one, and Trino decompresses a whole
+   * page for a few sorted rows.
+   */
   private int choosePageEntryCount() {
-    return (writers.size() + 1) * schema.getLeaves().size() <= MAXIMUM_LARGE_PAGE_COUNT
+    return !options.isSorted()
+            && (writers.size() + 1) * schema.getLeaves().size() <= MAXIMUM_LARGE_PAGE_COUNT
         ? LARGE_PAGE_ENTRY_COUNT
         : SMALL_PAGE_ENTRY_COUNT;
   }
