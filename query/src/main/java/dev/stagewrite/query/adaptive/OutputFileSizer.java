@@ -9,6 +9,9 @@ final class OutputFileSizer {
   /** Rows take more bytes in an exchange than in a data file. */
   private static final double EXCHANGE_BYTES_PER_FILE_BYTE = 1.5;
 
+  /** Keeps files at half of their target size if uncompressed strings take four times the bytes. */
+  private static final double MAXIMUM_EXCHANGE_BYTES_PER_FILE_BYTE = 2;
+
   /** File sizes never leave a stage fewer batches for each slot than this. */
   private static final int MINIMUM_ROUND_COUNT = 2;
 
@@ -46,18 +49,24 @@ final class OutputFileSizer {
     if (sink.arrangement() == TableSink.Arrangement.SORT_RANGES) {
       parallelCount = Math.min(parallelCount, producerCount);
     }
-    return Math.min(batchCount, Math.max(parallelCount, countFiles(sink, sizeBytes)));
+    double ratio =
+        Math.max(
+            EXCHANGE_BYTES_PER_FILE_BYTE,
+            Math.min(
+                MAXIMUM_EXCHANGE_BYTES_PER_FILE_BYTE,
+                sizeBytes / (stage.estimatedOutputBytes() + 1.0)));
+    return Math.min(batchCount, Math.max(parallelCount, countFiles(sink, sizeBytes / ratio)));
   }
 
   /** Returns the number of batches that may divide one exchange partition among them. */
   static int countWriters(StagePlan stage, long sizeBytes) {
     return stage.sink() instanceof TableSink sink
             && sink.arrangement() == TableSink.Arrangement.TABLE_PARTITIONS
-        ? countFiles(sink, sizeBytes)
+        ? countFiles(sink, sizeBytes / EXCHANGE_BYTES_PER_FILE_BYTE)
         : 1;
   }
 
-  private static int countFiles(TableSink sink, long sizeBytes) {
-    return (int) Math.max(1, sizeBytes / (EXCHANGE_BYTES_PER_FILE_BYTE * sink.fileSizeBytes()));
+  private static int countFiles(TableSink sink, double outputBytes) {
+    return (int) Math.max(1, outputBytes / sink.fileSizeBytes());
   }
 }

@@ -66,13 +66,15 @@ public final class ExchangeWriter implements AutoCloseable {
       ScratchSpace scratchSpace,
       long heapLimitBytes,
       boolean isConfinedToMachine) {
+    sink = (ExchangeSink) stage.sink();
+    // One batch may read all of an exchange without keys, up to a limit on its stored size.
     minimumCompressionRatio =
         isConfinedToMachine
+                && !sink.keyColumns().isEmpty()
                 && stage.reproducibility() != Reproducibility.NONE
                 && stage.estimatedOutputBytes() <= MAXIMUM_IN_MEMORY_BYTES
             ? MINIMUM_IN_MEMORY_COMPRESSION_RATIO
             : MINIMUM_COMPRESSION_RATIO;
-    sink = (ExchangeSink) stage.sink();
     isOrdered = stage.reproducibility() != Reproducibility.SAME_ROWS;
     bufferBytes = Math.min(MAXIMUM_BUFFER_BYTES, heapLimitBytes / 3);
     spool = new ExchangeSpool(scratchSpace, bufferBytes);
