@@ -76,7 +76,7 @@ public final class BatchSizer {
       List<InputFile> files, long batchSizeBytes, int slotCount) {
     List<List<InputFile>> evenBatches = InputSplitter.splitFiles(files, batchSizeBytes);
     if (evenBatches.size() <= slotCount && batchSizeBytes >= 2 * TAIL_BATCH_BYTES) {
-      return splitBatches(evenBatches);
+      return halveLastRound(splitBatches(evenBatches), slotCount);
     }
     if (!needsSmallTail(evenBatches.size(), batchSizeBytes, slotCount)) {
       return evenBatches;
@@ -88,6 +88,21 @@ public final class BatchSizer {
     batches.addAll(evenBatches.subList(headCount, tailStart));
     batches.addAll(splitBatches(evenBatches.subList(tailStart, evenBatches.size())));
     return batches;
+  }
+
+  /** After a few rounds of equal batches, one replay would add a whole round. */
+  private static List<List<InputFile>> halveLastRound(
+      List<List<InputFile>> batches, int slotCount) {
+    int tailStart = Math.max(0, batches.size() - slotCount);
+    List<List<InputFile>> result = new ArrayList<>(batches.subList(0, tailStart));
+    for (List<InputFile> batch : batches.subList(tailStart, batches.size())) {
+      List<List<InputFile>> halves =
+          InputSplitter.splitFiles(batch, BatchInput.of(batch).sumSizeBytes() / 2);
+      boolean hasSmallPart =
+          halves.stream().anyMatch(half -> BatchInput.of(half).sumSizeBytes() < SMALL_BATCH_BYTES);
+      result.addAll(hasSmallPart ? List.of(batch) : halves);
+    }
+    return result;
   }
 
   private static List<List<InputFile>> splitBatches(List<List<InputFile>> batches) {

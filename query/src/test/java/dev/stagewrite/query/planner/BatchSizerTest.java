@@ -91,6 +91,15 @@ class BatchSizerTest {
         .hasSize(expectedCount);
   }
 
+  @Test
+  void halvesTheLastRoundOfAShortScan() {
+    List<InputFile> files =
+        Collections.nCopies(
+            64, new InputFile(Location.parse("s3://warehouse/input.parquet"), 20_000_000, null));
+    assertThat(BatchSizer.splitWithSmallerFirstAndLastBatches(files, 160_000_000, 8))
+        .hasSize(24 + 2 * 8);
+  }
+
   private static List<InputFile> createFilesWithShortLastRowGroup(int fileCount) {
     return Collections.nCopies(
         fileCount,
