@@ -104,6 +104,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
 | [first-scorecard](first-scorecard.md) | Every figure and target of release 0.1.0. |
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
+| [exchange-requests](exchange-requests.md) | A consumer sends one request for each worker, and reads replicated objects from their producers' disks. |
+| [exchange-recovery](exchange-recovery.md) | The coordinator recomputes a lost worker's data at once and announces the replacements; consumers keep what they fetched. |
 
 ## Checks and reviews
 

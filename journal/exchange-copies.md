@@ -16,7 +16,7 @@ All three designs are built, behind `ExchangeStorage`, and `worker --exchange` s
 - **A worker serves its files from its parent process,** on event loops of their own. A crashed engine process then loses nothing, and
   a cold disk read delays no heartbeat.
 - **Replacements and small objects are replicated.** A partial aggregate of 1 KB can cost a scan of 160 MB to recompute. A replicated
-  replacement also ends the job on workers that can never reach each other.
+  replacement also ends the job on workers that can never reach each other. [exchange-recovery](exchange-recovery.md) later kept the first replacement on a worker.
 - **Workers poll the store to learn what to delete.** A message from the coordinator could be lost in a failover, and would need the
   poll as well.
 - **Unreachable is reported, not probed.** A reader leaves a marker, and a holder that is alive to see it turns to the store. The first

@@ -35,10 +35,8 @@ One of 600 machines was lost before the measured run. A first run, of 4,800 by 4
 
 ## Open
 
-- Each reader finds a dead worker by its own timeout, although the coordinator knows it after 5 s.
-- A consumer that finds a loss discards what it has fetched. One unplanned loss led to about 1,150 redelivered batches in the join stage.
-- Busy workers were still reported unreachable at the start of a wide stage.
-- A consumer sends one request for each producer, although a worker holds about ten producers' objects.
+[exchange-requests](exchange-requests.md) and [exchange-recovery](exchange-recovery.md) address the request count and the slow recovery.
+
 - After the failover, the profile counted the 222 s before it as planning.
 - The rows were narrow and the disks nearly empty. No run without faults was completed, so their cost is unknown.
 - While the input was written, an overloaded store node logged bodies that it could not yet repair. Every file was read afterwards.
