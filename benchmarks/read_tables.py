@@ -64,7 +64,7 @@ def time_trino(tables: list[Path], directory: Path) -> None:
         "iceberg.register-table-procedure.enabled": "true",
         "hive.metastore.catalog.dir": (directory / "metastore").as_uri(),
     }
-    with start_trino(directory, {"lake": properties}, os.environ, []) as trino:
+    with start_trino(directory, {"lake": properties}, os.environ, ["-Xmx8g"]) as trino:
         trino.run_sql("CREATE SCHEMA lake.s")
         for index, table in enumerate(tables):
             metadata_file = find_metadata(table)
