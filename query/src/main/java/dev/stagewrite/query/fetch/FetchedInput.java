@@ -63,6 +63,19 @@ public final class FetchedInput implements AutoCloseable {
     localFiles.add(new LocalFile(file.getPath(), file.getMapping(), schema, rowGroups));
   }
 
+  /** Replaces several small files of one schema by one, which the scan function can read. */
+  void joinFiles() {
+    LocalFileJoiner.joinFiles(localFiles)
+        .ifPresent(
+            joined -> {
+              List<SchemaElement> schema = localFiles.get(0).schema();
+              files.forEach(ScratchFile::close);
+              files.clear();
+              localFiles.clear();
+              addFile(schema, joined.rowGroups(), joined.file());
+            });
+  }
+
   /** Returns the local file, if there is exactly one. */
   public Optional<LocalFile> findOnlyFile() {
     return localFiles.size() == 1 ? Optional.of(localFiles.get(0)) : Optional.empty();

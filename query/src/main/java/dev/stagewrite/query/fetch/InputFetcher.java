@@ -108,6 +108,7 @@ public final class InputFetcher {
         }
         copySelections(selections, fetched);
       }
+      fetched.joinFiles();
       return fetched;
     } catch (IOException e) {
       fetched.close();

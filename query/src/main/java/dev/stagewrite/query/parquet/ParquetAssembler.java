@@ -18,6 +18,7 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -65,14 +66,16 @@ public final class ParquetAssembler {
         }
       }
     }
+    footer = encodeFooter(selections.get(0).getSchema(), copiedRowGroups);
+  }
+
+  /** Returns the end of a local file with {@code copiedRowGroups}. */
+  public static byte[] encodeFooter(
+      List<SchemaElement> schema, List<CopiedRowGroup> copiedRowGroups) throws IOException {
     List<RowGroup> rowGroups = copiedRowGroups.stream().map(CopiedRowGroup::metadata).toList();
-    footer =
-        encodeFooter(
-            new FileMetaData(
-                1,
-                selections.get(0).getSchema(),
-                rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(),
-                rowGroups));
+    return encodeFooter(
+        new FileMetaData(
+            1, schema, rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(), rowGroups));
   }
 
   /** Returns the end of a file: the footer, its length and the magic bytes. */
@@ -143,7 +146,8 @@ public final class ParquetAssembler {
     }
   }
 
-  private static void relocateColumn(ColumnMetaData column, long shiftBytes) {
+  /** Changes the metadata of a chunk whose copy lies {@code shiftBytes} further into its file. */
+  public static void relocateColumn(ColumnMetaData column, long shiftBytes) {
     long offset = ParquetFooter.getOffset(column);
     if (offset == column.getDictionary_page_offset()) {
       column.setDictionary_page_offset(offset + shiftBytes);

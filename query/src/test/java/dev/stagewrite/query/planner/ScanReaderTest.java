@@ -2,14 +2,18 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.execution.Batch;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.ScanReader;
+import dev.stagewrite.query.plan.JobStages;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +36,35 @@ class ScanReaderTest {
   @AfterAll
   static void closeFixture() throws SQLException {
     fixture.close();
+  }
+
+  @Test
+  void functionReadsABatchOfHundredsOfFiles() {
+    fixture.addInput(
+        "many", "SELECT range AS id, md5(range::VARCHAR) AS text FROM range(1200)", 400);
+    QueryRequest request = fixture.createRequest("FROM many");
+    long totalBytes =
+        400
+            * new JobStages(fixture.openJob(request.withBatchSizeBytes(0L)))
+                .readBatch(0, null)
+                .sumSizeBytes();
+    Job job =
+        fixture.openJob(fixture.createRequest("FROM many").withBatchSizeBytes(totalBytes * 3 / 4));
+
+    assertThat(new JobStages(job).readBatch(0, null).splits().values())
+        .singleElement()
+        .satisfies(split -> assertThat(split.files()).hasSizeBetween(257, 399));
+    try (BatchRunner runner = new BatchRunner(job, directory);
+        Batch batch = runner.createBatch(0)) {
+      batch.fetchInput();
+      batch.computeResult();
+      assertThat(batch.getScanReader()).isEqualTo(ScanReader.FUNCTION);
+    }
+    fixture.runJob(job, 1);
+    fixture.assertSameRows(job.getTable(), "FROM many");
+    // The only batch of a stage uses DuckDB's reader.
+    fixture.runAndCompare(
+        fixture.createRequest("FROM many").withBatchSizeBytes(10 * totalBytes), 1);
   }
 
   @ParameterizedTest
