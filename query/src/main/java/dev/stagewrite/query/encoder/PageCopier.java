@@ -88,12 +88,13 @@ public final class PageCopier {
     PageCopier copier = new PageCopier(path, rowGroups);
     Map<SchemaElement, LeafColumn> leaves = listCopyableLeaves(options.spec());
     try (FileChannel channel = FileChannel.open(path)) {
+      PageHeaderReader pages = new PageHeaderReader(channel);
       int leafIndex = 0;
       int pendingChildCount = 0;
       for (SchemaElement element : elements.subList(1, elements.size())) {
         LeafColumn leaf = pendingChildCount == 0 ? leaves.get(normalizeElement(element)) : null;
         if (leaf != null && candidateNames.contains(element.getName())) {
-          copier.addColumn(channel, leaf, leafIndex);
+          copier.addColumn(pages, leaf, leafIndex);
         }
         pendingChildCount = Math.max(0, pendingChildCount - 1) + element.getNum_children();
         leafIndex += element.getNum_children() == 0 ? 1 : 0;
@@ -146,7 +147,8 @@ public final class PageCopier {
   }
 
   /** Adds the column, unless one of its chunks cannot be copied. */
-  private void addColumn(FileChannel channel, LeafColumn leaf, int leafIndex) throws IOException {
+  private void addColumn(PageHeaderReader pages, LeafColumn leaf, int leafIndex)
+      throws IOException {
     List<Chunk> chunks = new ArrayList<>();
     for (CopiedRowGroup rowGroup : rowGroups) {
       ColumnMetaData metadata = rowGroup.metadata().getColumns().get(leafIndex).getMeta_data();
@@ -155,7 +157,7 @@ public final class PageCopier {
                   && metadata.getType() == leaf.getPhysicalType()
                   && metadata.getNum_values() == rowGroup.metadata().getNum_rows()
                   && hasValidStatistics(leaf, metadata)
-              ? findPlainChunk(channel, leaf, metadata)
+              ? findPlainChunk(pages, leaf, metadata)
               : null;
       if (chunk == null) {
         return;
@@ -197,12 +199,13 @@ public final class PageCopier {
   }
 
   private static @Nullable Chunk findPlainChunk(
-      FileChannel channel, LeafColumn leaf, ColumnMetaData metadata) throws IOException {
+      PageHeaderReader pages, LeafColumn leaf, ColumnMetaData metadata) throws IOException {
     int pageCount = 0;
     long valueCount = 0;
     long smallPageRowCount = 0;
     long uncompressedBytes = metadata.getTotal_compressed_size();
-    for (PageHeaderReader pages = new PageHeaderReader(channel, metadata); pages.hasNextPage(); ) {
+    pages.startChunk(metadata);
+    while (pages.hasNextPage()) {
       PageHeader header = pages.readHeader();
       // The fetcher may have overwritten a header's statistics with padding.
       if (header.getType() != PageType.DATA_PAGE

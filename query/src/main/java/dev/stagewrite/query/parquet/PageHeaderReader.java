@@ -4,26 +4,43 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.InvalidParquetMetadataException;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
-/** Iterates over the page headers of a column chunk in a local file. */
+/** Iterates over the page headers of column chunks in a local file. */
 public final class PageHeaderReader {
   private static final int BUFFER_BYTES = 1024;
 
   private final FileChannel channel;
-  private final ColumnMetaData column;
-  private final long endOffset;
   private final HeaderInput input = new HeaderInput();
+
+  /**
+   * Creating one for each header, as {@code Util.readPageHeader} does, costs more than the parsing.
+   */
+  private final TCompactProtocol protocol;
+
+  private List<String> columnPath = List.of();
+  private long endOffset;
   private long nextOffset;
   private long bodyOffset;
 
-  /** Starts before the first page. */
-  public PageHeaderReader(FileChannel channel, ColumnMetaData column) {
+  /** Creates a reader that has no pages until {@link #startChunk}. */
+  public PageHeaderReader(FileChannel channel) throws IOException {
     this.channel = channel;
-    this.column = column;
+    try {
+      protocol = new TCompactProtocol(new TIOStreamTransport(input));
+    } catch (TException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** Starts before the first page of {@code column}. */
+  public void startChunk(ColumnMetaData column) {
+    columnPath = column.getPath_in_schema();
     nextOffset = ParquetFooter.getOffset(column);
     endOffset = nextOffset + column.getTotal_compressed_size();
   }
@@ -36,17 +53,21 @@ public final class PageHeaderReader {
   /** Returns the header of the next page, whose body lies within the chunk. */
   public PageHeader readHeader() throws IOException {
     input.offset = nextOffset;
-    PageHeader header;
+    PageHeader header = new PageHeader();
     try {
-      header = Util.readPageHeader(input);
-    } catch (InvalidParquetMetadataException e) {
-      throw new IOException(e.getMessage(), e);
+      protocol.reset();
+      header.read(protocol);
+    } catch (TException e) {
+      throw new IOException(
+          "a page header of column " + columnPath + " is malformed: " + e.getMessage(), e);
+    }
+    if (header.getCompressed_page_size() < 0) {
+      throw new IOException("a page of column " + columnPath + " has a negative size");
     }
     bodyOffset = input.offset;
     nextOffset = bodyOffset + header.getCompressed_page_size();
     if (nextOffset > endOffset) {
-      throw new IOException(
-          "a page of column " + column.getPath_in_schema() + " extends past its chunk");
+      throw new IOException("a page of column " + columnPath + " extends past its chunk");
     }
     return header;
   }
@@ -65,12 +86,12 @@ public final class PageHeaderReader {
     private long bufferOffset;
     private long bufferEnd;
 
-    /** The file offset of the next byte, which never decreases. */
+    /** The file offset of the next byte. */
     private long offset;
 
     @Override
     public int read() throws IOException {
-      if (offset >= bufferEnd) {
+      if (offset < bufferOffset || offset >= bufferEnd) {
         bufferOffset = offset;
         bufferEnd = offset + channel.read(ByteBuffer.wrap(buffer), offset);
       }

@@ -20,15 +20,17 @@ import org.apache.parquet.format.Util;
  */
 final class PageValidator {
   private final FileChannel channel;
+  private final PageHeaderReader pages;
   private byte[] buffer = new byte[0];
 
-  PageValidator(FileChannel channel) {
+  PageValidator(FileChannel channel) throws IOException {
+    this.pages = new PageHeaderReader(channel);
     this.channel = channel;
   }
 
   void validateChunk(Location source, ColumnMetaData column, StatisticsOrder order)
       throws IOException {
-    PageHeaderReader pages = new PageHeaderReader(channel, column);
+    pages.startChunk(column);
     try {
       long headerOffset = ParquetFooter.getOffset(column);
       long valueCount = 0;

@@ -66,9 +66,10 @@ public final class ScanFile {
             ScanColumn.of(element).orElseThrow(() -> new IOException("unsupported " + element)));
         file.pagesByColumn.add(new ArrayList<>());
       }
+      PageHeaderReader headers = new PageHeaderReader(channel);
       for (CopiedRowGroup rowGroup : rowGroups) {
         for (int index = 0; index < file.columns.size(); index++) {
-          file.addChunk(channel, rowGroup, index);
+          file.addChunk(headers, rowGroup, index);
         }
         file.rowCount += rowGroup.metadata().getNum_rows();
       }
@@ -80,7 +81,7 @@ public final class ScanFile {
     }
   }
 
-  private void addChunk(FileChannel channel, CopiedRowGroup rowGroup, int columnIndex)
+  private void addChunk(PageHeaderReader headers, CopiedRowGroup rowGroup, int columnIndex)
       throws IOException {
     ColumnMetaData chunk = rowGroup.metadata().getColumns().get(columnIndex).getMeta_data();
     ScanColumn column = columns.get(columnIndex);
@@ -88,7 +89,7 @@ public final class ScanFile {
         || chunk.getType() != column.element().getType()) {
       throw new IOException("unsupported chunk of " + chunk.getType() + " in " + chunk.getCodec());
     }
-    PageHeaderReader headers = new PageHeaderReader(channel, chunk);
+    headers.startChunk(chunk);
     Page dictionary = null;
     long nextRow = rowCount;
     while (headers.hasNextPage()) {
