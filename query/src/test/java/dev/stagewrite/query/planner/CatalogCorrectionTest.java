@@ -48,18 +48,7 @@ class CatalogCorrectionTest {
   @Test
   void appliesDeleteFilesOfAnotherEngine() throws Exception {
     try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
-      Path configuration =
-          Files.write(
-              directory.resolve("catalogs.properties"),
-              catalog.getProperties().entrySet().stream().map(Object::toString).toList());
-      environment =
-          Environment.fromVariables(Map.of(Catalogs.FILE_VARIABLE, configuration.toString()));
-      Table table =
-          catalog.backend.createTable(
-              TableIdentifier.of("billing", "invoices"),
-              new Schema(
-                  Types.NestedField.optional(1, "id", Types.LongType.get()),
-                  Types.NestedField.optional(2, "amount", Types.LongType.get())));
+      Table table = createTable(catalog);
       runJob(
           QueryRequest.of(
                   "first", LOCATION, "SELECT range AS id, 0 AS amount FROM range(8)", Map.of())
@@ -106,6 +95,46 @@ class CatalogCorrectionTest {
                   .rows())
           .containsExactly(Map.of("text", "0:0 1:5 5:0 6:0 7:9"));
     }
+  }
+
+  /** The pages of {@code id} are large enough for a compaction to copy them otherwise. */
+  @Test
+  void compactionDecodesFilesWithDeletesOrAnEarlierPartitionSpec() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table table = createTable(catalog);
+      String rows = "SELECT range AS id, range % 2 AS amount FROM range(10000)";
+      runJob(QueryRequest.of("first", LOCATION, rows, Map.of()).withMode(WriteMode.APPEND));
+      deleteByEquality(table, 7);
+      assertThat(runJob(QueryRequest.ofCompaction("deletes", LOCATION)).rowCount()).isEqualTo(9999);
+
+      runJob(QueryRequest.of("second", LOCATION, rows, Map.of()).withMode(WriteMode.APPEND));
+      table.refresh();
+      table.updateSpec().addField("amount").commit();
+      assertThat(runJob(QueryRequest.ofCompaction("spec", LOCATION)).fileCount()).isEqualTo(2);
+
+      assertThat(
+              new TableQuery(environment)
+                  .runQuery(
+                      LOCATION,
+                      null,
+                      "SELECT sum(id)::VARCHAR AS total FROM t WHERE id % 2 = amount")
+                  .rows())
+          .containsExactly(Map.of("total", "99989993"));
+    }
+  }
+
+  private Table createTable(TestCatalog catalog) throws IOException {
+    Path configuration =
+        Files.write(
+            directory.resolve("catalogs.properties"),
+            catalog.getProperties().entrySet().stream().map(Object::toString).toList());
+    environment =
+        Environment.fromVariables(Map.of(Catalogs.FILE_VARIABLE, configuration.toString()));
+    return catalog.backend.createTable(
+        TableIdentifier.of("billing", "invoices"),
+        new Schema(
+            Types.NestedField.optional(1, "id", Types.LongType.get()),
+            Types.NestedField.optional(2, "amount", Types.LongType.get())));
   }
 
   private CommitResult runJob(QueryRequest request) {
