@@ -14,6 +14,8 @@ import dev.stagewrite.query.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.planner.QueryJobOpener;
+import dev.stagewrite.query.warmup.WarmUp;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -77,13 +79,20 @@ final class PlanningProcess {
 
   private PlanningProcess() {}
 
-  /** Ignores its arguments. */
+  /** Takes the scratch directory. */
   public static void main(String[] arguments) {
     NativeLibraries.startLoading();
     Environment uncached = Environment.fromVariables(System.getenv());
     Environment environment = uncached.withStore(new RecordCache(uncached.store()));
     QueryBackend backend = new QueryBackend(environment);
     SystemTaskRunner.INSTANCE.scheduleOnce(Duration.ZERO, backend::warmUpPlanner);
-    CallableProcess.serveCalls(Request.class, request -> request.callBackend(backend, environment));
+    WarmUp warmUp = new WarmUp(Path.of(arguments[0]));
+    warmUp.startPlanning();
+    CallableProcess.serveCalls(
+        Request.class,
+        request -> {
+          warmUp.stopSamples();
+          return request.callBackend(backend, environment);
+        });
   }
 }

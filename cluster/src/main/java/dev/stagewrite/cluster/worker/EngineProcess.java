@@ -9,6 +9,7 @@ import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +55,15 @@ final class EngineProcess {
         HEARTBEAT_INTERVAL,
         () -> ParentConnection.sendMessage(AttemptExecutor.Event.of(executor.getUsage())));
     executor.startEngines();
-    ParentConnection.receiveMessages(CoordinatorMessage.class, executor::applyMessage);
+    WarmUp warmUp = new WarmUp(settings.scratchRoot());
+    warmUp.startExecution();
+    ParentConnection.receiveMessages(
+        CoordinatorMessage.class,
+        message -> {
+          if (!message.assignments().isEmpty()) {
+            warmUp.stopSamples();
+          }
+          executor.applyMessage(message);
+        });
   }
 }

@@ -1,0 +1,123 @@
+package dev.stagewrite.query.warmup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.adaptive.StageResolver;
+import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.planner.PlanningEngineCache;
+import dev.stagewrite.query.planner.QueryPlanner;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs sample jobs on scratch files in one thread, while the machine has idle processors and until
+ * the process gets its first real work (journal/start-up.md). Thread-safe.
+ */
+public final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final double MAXIMUM_CPU_LOAD = 0.75;
+  private static final Duration LOAD_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int SLOT_COUNT = 4;
+  private static final long MEMORY_LIMIT_BYTES = 128L << 20;
+  private static final int PLANNING_ROUND_COUNT = 8;
+  private static final int PLANNING_ROWS_PER_FILE = 1000;
+  private static final int EXECUTION_ROUND_COUNT = 4;
+  private static final int EXECUTION_ROWS_PER_FILE = 120_000;
+
+  private final Path scratchRoot;
+  private final DoubleSupplier cpuLoad;
+  private volatile boolean isStopped;
+
+  /** Keeps its files below {@code scratchRoot}. */
+  public WarmUp(Path scratchRoot) {
+    this(
+        scratchRoot,
+        () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+  }
+
+  WarmUp(Path scratchRoot, DoubleSupplier cpuLoad) {
+    this.scratchRoot = scratchRoot;
+    this.cpuLoad = cpuLoad;
+  }
+
+  /** Starts to plan the samples. */
+  public void startPlanning() {
+    startThread(() -> openJobs(PLANNING_ROWS_PER_FILE, PLANNING_ROUND_COUNT, job -> {}));
+  }
+
+  /** Starts to plan the samples and to run their batches. */
+  public void startExecution() {
+    startThread(() -> openJobs(EXECUTION_ROWS_PER_FILE, EXECUTION_ROUND_COUNT, this::runBatches));
+  }
+
+  /** Ends the warm-up after its current plan or batch, without waiting for that. */
+  public void stopSamples() {
+    isStopped = true;
+  }
+
+  private static void startThread(Runnable task) {
+    Parallelism.createThreadFactory("stagewrite-warm-up")
+        .newThread(
+            () -> {
+              try {
+                task.run();
+              } catch (CancellationException e) {
+                LOGGER.debug("The warm-up ended early", e);
+              } catch (RuntimeException e) {
+                LOGGER.warn("The warm-up failed: {}", e.toString());
+              }
+            })
+        .start();
+  }
+
+  void openJobs(int rowsPerFile, int roundCount, Consumer<Job> consumer) {
+    awaitIdleProcessor();
+    try (SampleQueries samples = new SampleQueries(scratchRoot, rowsPerFile);
+        PlanningEngineCache engines = new PlanningEngineCache()) {
+      QueryPlanner planner =
+          new QueryPlanner(Environment.of(new LocalObjectStore()), SLOT_COUNT, engines);
+      for (int round = 0; round < roundCount; round++) {
+        for (String sql : SampleQueries.QUERIES) {
+          awaitIdleProcessor();
+          consumer.accept(requireNonNull(planner.openJob(samples.createRequest(sql)).job()));
+        }
+      }
+    }
+  }
+
+  void runBatches(Job job) {
+    StageResolver resolver = new StageResolver(job);
+    try (BatchRunner runner = new BatchRunner(job, scratchRoot, MEMORY_LIMIT_BYTES)) {
+      for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
+        int firstIndex = job.getPlan().stages().get(stageIndex).firstBatchIndex();
+        int batchCount = resolver.resolveStage(stageIndex);
+        for (int offset = 0; offset < batchCount; offset++) {
+          awaitIdleProcessor();
+          runner.runBatch(firstIndex + offset, () -> {});
+        }
+      }
+    }
+  }
+
+  /** Throws a {@link CancellationException} once the warm-up is stopped. */
+  private void awaitIdleProcessor() {
+    while (!isStopped && cpuLoad.getAsDouble() > MAXIMUM_CPU_LOAD) {
+      Sleeper.SYSTEM.sleep(LOAD_POLL_INTERVAL);
+    }
+    if (isStopped) {
+      throw new CancellationException("The process has received its first request");
+    }
+  }
+}
