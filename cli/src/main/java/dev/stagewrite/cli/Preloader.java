@@ -1,12 +1,21 @@
 package dev.stagewrite.cli;
 
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.warmup.WarmUp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.List;
 import picocli.CommandLine;
 
 /** Initializes libraries on other threads while the main thread parses the arguments. */
@@ -19,6 +28,11 @@ final class Preloader {
     startThread(Preloader::verifyParserClass);
     if (isJobSubmission) {
       startThread(Preloader::initializeClient);
+      if (System.getenv().getOrDefault("STAGEWRITE_COORDINATORS", "").isEmpty()) {
+        startThread(Engine::initializeDriver);
+        startThread(WarmUp::preloadPlanner);
+        startThread(Preloader::initializeRecordCodecs);
+      }
     }
   }
 
@@ -39,6 +53,20 @@ final class Preloader {
     Json.encodeValue("");
     Json.MAPPER.readerFor(JobProgress.class);
     Json.MAPPER.valueToTree("");
+  }
+
+  private static void initializeRecordCodecs() {
+    for (Class<?> type :
+        List.of(
+            QueryPlan.class,
+            BatchDescription.class,
+            JobPlan.class,
+            JobState.class,
+            Fragment.class,
+            JobProfile.class)) {
+      Json.MAPPER.writerFor(type);
+      Json.MAPPER.readerFor(type);
+    }
   }
 
   private static void initializeClient() {

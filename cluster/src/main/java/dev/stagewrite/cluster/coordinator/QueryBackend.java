@@ -3,20 +3,17 @@ package dev.stagewrite.cluster.coordinator;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.inspect.InspectionPlanner;
 import dev.stagewrite.query.inspect.TableQuery;
-import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.PlanningEngineCache;
 import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import dev.stagewrite.query.planner.QueryPlanner;
-import java.util.Map;
+import dev.stagewrite.query.warmup.WarmUp;
 
 /** Produces jobs from SQL queries. */
 final class QueryBackend implements JobBackend {
@@ -41,14 +38,7 @@ final class QueryBackend implements JobBackend {
 
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */
   void warmUpPlanner() {
-    QueryRequest request =
-        QueryRequest.of(
-            "warm-up",
-            Location.of(ScratchDirectory.getDefaultRoot()),
-            "SELECT range % 2 AS k, count(*) AS n FROM range(4) JOIN range(2) b USING (range) GROUP BY 1",
-            Map.of());
-    new QueryPlanner(environment, 1, planningEngines)
-        .defineQuery(request, new Session(request.timeZone(), 0), Map.of());
+    WarmUp.planWithoutInputs(planningEngines);
   }
 
   @Override

@@ -93,6 +93,13 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /**
+   * Loads the driver, whose registration with Flight Recorder takes longer than starting an engine.
+   */
+  public static void initializeDriver() {
+    new DuckDBDriver();
+  }
+
   private static Properties createProperties(EngineSettings settings, Path directory) {
     Properties properties = new Properties();
     properties.setProperty("threads", String.valueOf(settings.threadCount()));

@@ -36,11 +36,16 @@ public final class NativeLibraries {
     startLoader(() -> loadClasses(Snappy.class.getName()));
   }
 
-  private static void startLoader(Runnable loading) {
+  /** Runs {@code loading} in the background, and makes the exit of the JVM wait for it. */
+  public static void startLoader(Runnable loading) {
     Thread loader = Parallelism.createThreadFactory("stagewrite-preload").newThread(loading);
-    loader.start();
-    // An exit during the unpacking would leave the partial file.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitThread(loader)));
+    try {
+      // An exit during the unpacking would leave the partial file.
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitThread(loader)));
+      loader.start();
+    } catch (IllegalStateException e) {
+      LOGGER.debug("Nothing is loaded, because the JVM is exiting", e);
+    }
   }
 
   static synchronized void loadLibraries() {

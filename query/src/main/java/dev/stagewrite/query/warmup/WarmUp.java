@@ -7,14 +7,20 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageResolver;
+import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.PlanningEngineCache;
 import dev.stagewrite.query.planner.QueryPlanner;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -52,6 +58,30 @@ public final class WarmUp {
     this.cpuLoad = cpuLoad;
   }
 
+  /** Plans one query, which initializes DuckDB and leaves an engine in {@code planningEngines}. */
+  public static void planWithoutInputs(PlanningEngineCache planningEngines) {
+    QueryRequest request =
+        QueryRequest.of(
+            "warm-up",
+            Location.of(ScratchDirectory.getDefaultRoot()),
+            "SELECT range % 2 AS k, count(*) AS n FROM range(4) JOIN range(2) b USING (range) GROUP BY 1",
+            Map.of());
+    new QueryPlanner(Environment.of(new LocalObjectStore()), 1, planningEngines)
+        .defineQuery(request, new Session(request.timeZone(), 0), Map.of());
+  }
+
+  /** Starts {@link #planWithoutInputs} in the background, for a command that is about to plan. */
+  public static void preloadPlanner() {
+    NativeLibraries.startLoader(
+        () ->
+            runLogged(
+                () -> {
+                  try (PlanningEngineCache engines = new PlanningEngineCache()) {
+                    planWithoutInputs(engines);
+                  }
+                }));
+  }
+
   /** Starts to plan the samples. */
   public void startPlanning() {
     startThread(() -> openJobs(PLANNING_ROWS_PER_FILE, PLANNING_ROUND_COUNT, job -> {}));
@@ -68,18 +98,16 @@ public final class WarmUp {
   }
 
   private static void startThread(Runnable task) {
-    Parallelism.createThreadFactory("stagewrite-warm-up")
-        .newThread(
-            () -> {
-              try {
-                task.run();
-              } catch (CancellationException e) {
-                LOGGER.debug("The warm-up ended early", e);
-              } catch (RuntimeException e) {
-                LOGGER.warn("The warm-up failed: {}", e.toString());
-              }
-            })
-        .start();
+    Parallelism.createThreadFactory("stagewrite-warm-up").newThread(() -> runLogged(task)).start();
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      // The real job reports any failure that concerns it too.
+      LOGGER.debug("The warm-up ended early", e);
+    }
   }
 
   void openJobs(int rowsPerFile, int roundCount, Consumer<Job> consumer) {
