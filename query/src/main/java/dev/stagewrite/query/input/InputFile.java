@@ -3,6 +3,7 @@ package dev.stagewrite.query.input;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.storage.Location;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,14 +111,21 @@ public record InputFile(
 
   /** Selects the row groups that start in the given bytes. */
   public InputFile withByteRange(long offset, long length) {
+    Range range = new Range(offset, length);
+    List<Long> offsets = new ArrayList<>(2);
+    for (Long rowGroupOffset : rowGroupOffsets) {
+      if (range.contains(rowGroupOffset)) {
+        offsets.add(rowGroupOffset);
+      }
+    }
     return new InputFile(
         location,
         sizeBytes,
         etag,
         partitionValues,
-        new Range(offset, length),
+        range,
         rowGroupRange,
-        rowGroupOffsets.stream().filter(new Range(offset, length)::contains).toList(),
+        offsets,
         attachmentName,
         deletes);
   }

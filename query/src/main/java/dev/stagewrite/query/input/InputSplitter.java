@@ -1,6 +1,7 @@
 package dev.stagewrite.query.input;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -16,11 +17,12 @@ public final class InputSplitter {
    * 0 gives one batch for each file. No files give one empty batch.
    */
   public static List<List<InputFile>> splitFiles(List<InputFile> files, long batchSizeBytes) {
-    return combineFiles(
-        batchSizeBytes == 0
-            ? files
-            : files.stream().flatMap(file -> splitFile(file, batchSizeBytes).stream()).toList(),
-        batchSizeBytes);
+    if (batchSizeBytes == 0) {
+      return combineFiles(files, 0);
+    }
+    List<InputFile> parts = new ArrayList<>(files.size());
+    files.forEach(file -> addParts(file, batchSizeBytes, parts));
+    return combineFiles(parts, batchSizeBytes);
   }
 
   /** Combines small files as {@link #splitFiles} does, and splits none. */
@@ -47,30 +49,29 @@ public final class InputSplitter {
    * Cuts a file into adjoining byte ranges, so that wrong offsets could cost balance but never a
    * row.
    */
-  private static List<InputFile> splitFile(InputFile file, long batchSizeBytes) {
+  private static void addParts(InputFile file, long batchSizeBytes, List<InputFile> parts) {
     long sizeBytes = file.getReadSizeBytes();
     long partCount = Math.round((double) sizeBytes / batchSizeBytes);
     if (partCount < 2 || file.rowGroupOffsets().size() == 1) {
-      return List.of(file);
+      parts.add(file);
+      return;
     }
     // All offsets below are relative to the start of the file's byte range.
     long baseOffset = file.byteRange() == null ? 0 : file.byteRange().start();
-    List<Long> offsets =
-        file.rowGroupOffsets().stream().map(offset -> offset - baseOffset).toList();
-    if (offsets.isEmpty()) {
+    long[] offsets = new long[file.rowGroupOffsets().size()];
+    Arrays.setAll(offsets, index -> file.rowGroupOffsets().get(index) - baseOffset);
+    if (offsets.length == 0) {
       long stepBytes = Math.max(sizeBytes / partCount, 1 << 20);
       offsets =
           LongStream.iterate(0, offset -> offset < sizeBytes, offset -> offset + stepBytes)
-              .boxed()
-              .toList();
+              .toArray();
     }
     long partBytes = Math.max(1, sizeBytes / partCount);
-    List<InputFile> parts = new ArrayList<>();
     long start = 0;
-    long previousPartIndex = offsets.size() < 2 ? 0 : offsets.get(1) / 2 / partBytes;
-    for (int index = 1; index < offsets.size(); index++) {
-      long offset = offsets.get(index);
-      long end = index + 1 < offsets.size() ? offsets.get(index + 1) : sizeBytes;
+    long previousPartIndex = offsets.length < 2 ? 0 : offsets[1] / 2 / partBytes;
+    for (int index = 1; index < offsets.length; index++) {
+      long offset = offsets[index];
+      long end = index + 1 < offsets.length ? offsets[index + 1] : sizeBytes;
       // A row group joins the part that holds its middle, so a short last one is never alone.
       long partIndex = Math.min((offset + end) / 2 / partBytes, partCount - 1);
       if (offset > start && offset < sizeBytes && partIndex > previousPartIndex) {
@@ -80,6 +81,5 @@ public final class InputSplitter {
       previousPartIndex = partIndex;
     }
     parts.add(file.withByteRange(baseOffset + start, sizeBytes - start));
-    return parts;
   }
 }
