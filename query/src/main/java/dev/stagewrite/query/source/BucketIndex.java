@@ -42,6 +42,8 @@ final class BucketIndex {
   }
 
   Optional<FileBucket> findBucket(Location location, int fieldId) {
-    return Optional.ofNullable(buckets.get(new FileColumn(location, fieldId)));
+    return buckets.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(buckets.get(new FileColumn(location, fieldId)));
   }
 }
