@@ -125,17 +125,18 @@ public final class BatchSizer {
     if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT) {
       return evenBytes;
     }
-    long bestBytes = evenBytes;
-    long bestDuration = Long.MAX_VALUE;
-    for (double factor : SIZE_FACTORS) {
-      long sizeBytes = Math.max(SMALL_BATCH_BYTES, (long) (evenBytes * factor));
-      long duration = estimateDuration(InputSplitter.splitFiles(files, sizeBytes), slotCount);
-      if (duration < bestDuration) {
-        bestDuration = duration;
-        bestBytes = sizeBytes;
-      }
-    }
-    return bestBytes;
+    List<Long> sizes =
+        SIZE_FACTORS.stream()
+            .map(factor -> Math.max(SMALL_BATCH_BYTES, (long) (evenBytes * factor)))
+            .distinct()
+            .toList();
+    List<Long> durations =
+        sizes.parallelStream()
+            .map(
+                sizeBytes ->
+                    estimateDuration(InputSplitter.splitFiles(files, sizeBytes), slotCount))
+            .toList();
+    return sizes.get(durations.indexOf(Collections.min(durations)));
   }
 
   /**
