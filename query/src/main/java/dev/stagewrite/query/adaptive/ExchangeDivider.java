@@ -9,6 +9,7 @@ import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.JoinOption;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.StagePlan;
+import dev.stagewrite.query.plan.TableSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -91,15 +92,17 @@ final class ExchangeDivider {
                 .mapToLong(source -> sumParts(source, part, part + 1, partCount))
                 .sum());
     long totalBytes = Arrays.stream(partBytes).sum();
+    long readCount =
+        sources.stream()
+            .map(sizes)
+            .flatMapToLong(size -> Arrays.stream(size.producerBytes()))
+            .filter(bytes -> bytes > 0)
+            .count();
     int batchCount =
         sizer.chooseBatchCount(
             totalBytes,
             sources.stream().map(sizes).mapToLong(ExchangeSizes::decodedBytes).sum(),
-            sources.stream()
-                .map(sizes)
-                .flatMapToLong(size -> Arrays.stream(size.producerBytes()))
-                .filter(bytes -> bytes > 0)
-                .count());
+            readCount);
     int targetCount =
         OutputFileSizer.limitBatchCount(
             sizer.settings(),
@@ -111,11 +114,42 @@ final class ExchangeDivider {
     // Uneven partitions can yield a few batches too many, which would take a round of their own.
     for (double growth : List.of(1.0, 1.1, 1.25)) {
       batches.subList(start, batches.size()).clear();
-      addPartitionBatches(
-          sources, partBytes, growth * (double) Math.max(1, totalBytes) / targetCount);
+      double batchBytes = growth * (double) Math.max(1, totalBytes) / targetCount;
+      addPartitionBatches(sources, divideEvenly(partBytes, batchBytes), partCount, batchBytes);
       if (countRounds(batches.size() - start) <= countRounds(targetCount)) {
         break;
       }
+    }
+    // The other arrangements size their batches by the files that they write.
+    if (!(stage.sink() instanceof TableSink sink)
+        || sink.arrangement() == TableSink.Arrangement.QUERY_KEYS) {
+      int tailFactor = sizer.chooseTailFactor(totalBytes, batches.size() - start, readCount);
+      if (tailFactor > 1) {
+        splitLastRound(sources, partBytes, tailFactor);
+      }
+    }
+  }
+
+  private void splitLastRound(List<ExchangeSource> sources, long[] partBytes, int factor) {
+    List<BatchDescription> lastRound =
+        batches.subList(batches.size() - Math.max(1, sizer.settings().slotCount()), batches.size());
+    List<BatchDescription> originals = List.copyOf(lastRound);
+    lastRound.clear();
+    for (BatchDescription batch : originals) {
+      ExchangeRange range = batch.ranges().values().iterator().next();
+      int first = range.firstPart();
+      // A batch of one partition may hold only some producers' rows of it.
+      if (range.endPart() - first == 1) {
+        batches.add(batch);
+        continue;
+      }
+      double batchBytes = (double) Math.max(1, batch.sumSizeBytes());
+      List<Interval> parts =
+          divideEvenly(Arrays.copyOfRange(partBytes, first, range.endPart()), batchBytes / factor)
+              .stream()
+              .map(part -> new Interval(first + part.first(), first + part.end(), part.sizeBytes()))
+              .toList();
+      addPartitionBatches(sources, parts, partBytes.length, batchBytes);
     }
   }
 
@@ -124,9 +158,8 @@ final class ExchangeDivider {
   }
 
   private void addPartitionBatches(
-      List<ExchangeSource> sources, long[] partBytes, double batchBytes) {
-    int partCount = partBytes.length;
-    for (Interval parts : divideEvenly(partBytes, batchBytes)) {
+      List<ExchangeSource> sources, List<Interval> intervals, int partCount, double batchBytes) {
+    for (Interval parts : intervals) {
       Map<String, ExchangeRange> ranges = new TreeMap<>();
       for (ExchangeSource source : sources) {
         ranges.put(

@@ -36,6 +36,9 @@ public record ExchangeSizer(SizingSettings settings) {
   /** A batch of this size computes for about 100 ms, which is ten times its fixed cost. */
   private static final long MINIMUM_OVERLAP_BATCH_BYTES = 12_000_000;
 
+  /** The most batches into which one of a stage's last round is cut. */
+  private static final int MAXIMUM_TAIL_FACTOR = 4;
+
   /** Batches are not divided for overlap if their stage would then send more requests. */
   private static final int MAXIMUM_OVERLAP_READ_COUNT = 2_000_000;
 
@@ -107,6 +110,22 @@ public record ExchangeSizer(SizingSettings settings) {
                   : Math.min(usefulCount / slotCount, roundCount) * slotCount);
     }
     return (int) Math.max(1, Math.min(MAXIMUM_PARTITION_COUNT, count));
+  }
+
+  /**
+   * Returns the number of batches into which each of the last round's is cut. After a few rounds of
+   * equal batches, one replay would run alone for a whole further round (journal/scan-rounds.md).
+   */
+  int chooseTailFactor(long storedBytes, int batchCount, long readCount) {
+    int slotCount = Math.max(1, settings.slotCount());
+    if (settings.batchSizeBytes() != null
+        || batchCount <= slotCount
+        || batchCount >= Math.min(MAXIMUM_PARTITION_COUNT / 2, OVERLAP_ROUND_COUNT * slotCount)) {
+      return 1;
+    }
+    long minimumBytes = Math.max(MINIMUM_OVERLAP_BATCH_BYTES / 2, readCount * MINIMUM_READ_BYTES);
+    return (int)
+        Math.max(1, Math.min(MAXIMUM_TAIL_FACTOR, storedBytes / batchCount / minimumBytes));
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.plan.TableSink;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,33 @@ class ExchangeDividerTest {
             .hasSize(1);
       }
     }
+  }
+
+  @Test
+  void stageOfTwoRoundsEndsWithSmallBatches() {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES.subList(0, 1),
+            new TableSink(TableSink.Arrangement.QUERY_KEYS, 128 << 20),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.NONE);
+    long[] evenBytes = LongStream.generate(() -> 8_000_000).limit(128).toArray();
+
+    List<BatchDescription> batches =
+        ExchangeDivider.divideSources(
+            new ExchangeSizer(new SizingSettings(8, null, 0)),
+            stage,
+            0,
+            source -> new ExchangeSizes(evenBytes, evenBytes, 0, 0, range -> evenBytes));
+
+    assertThat(batches).hasSize(8 + 32);
+    assertThat(batches.subList(0, 8)).allMatch(batch -> batch.sumSizeBytes() == 64_000_000);
+    assertThat(batches.subList(8, 40)).allMatch(batch -> batch.sumSizeBytes() == 16_000_000);
   }
 
   @Test
