@@ -1,5 +1,6 @@
 package dev.stagewrite.query.planner;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.input.InputFile;
@@ -22,6 +23,7 @@ import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,13 +77,60 @@ final class DeduplicationPlanner {
     boolean isWide =
         estimate.getHashedRowBytes(grouped.root().listColumns())
             > WIDE_ROW_FACTOR * estimate.getHashedRowBytes(listRankedColumns(window));
-    if (!isWide || !Determinism.repeatsOrder(grouped.root())) {
+    boolean canScanTwice = Determinism.repeatsOrder(grouped.root());
+    if (canScanTwice && canAggregate(window, grouped)) {
+      return grouped.withRoot(selectByLeastSortKey(window, grouped.root()));
+    }
+    if (!canScanTwice || !isWide) {
       return grouped.addOperator(window);
     }
     String number = factory.createColumn();
     boolean keepsMostRows = keepsMostRows(window, grouped);
     Operator ranked = filterByRank(window, numberRows(grouped.root(), number), keepsMostRows);
     return grouped.withRoot(selectByNumber(window, grouped.root(), ranked, number, keepsMostRows));
+  }
+
+  /** The aggregate's states cannot spill, so its batches must be divisible into passes. */
+  private boolean canAggregate(Window window, Subplan grouped) {
+    JsonNode call = window.listExpressions().iterator().next().getTree();
+    return SyntaxTrees.getFunctionName(call).equals("row_number")
+        && !call.path("orders").isEmpty()
+        && !context.statement().hasCollation()
+        && !grouped.sources().isEmpty()
+        && grouped.sources().stream().allMatch(source -> source.mode() == ReadMode.PARTITIONED);
+  }
+
+  /** Finds the first row of each key by a hash aggregate, which costs less than a sort. */
+  private Operator selectByLeastSortKey(Window window, Operator rows) {
+    StringJoiner template = new StringJoiner(", ", "create_sort_key(", ")");
+    List<Expression> terms = new ArrayList<>();
+    for (JsonNode order : window.listExpressions().iterator().next().getTree().path("orders")) {
+      template.add(
+          "%s, '"
+              + (order.path("type").asText().equals("DESCENDING") ? "DESC" : "ASC")
+              + (order.path("null_order").asText().endsWith("FIRST")
+                  ? " NULLS FIRST'"
+                  : " NULLS LAST'"));
+      terms.add(factory.createExpression(order.path("expression").deepCopy()));
+    }
+    // The constant keeps DuckDB from returning a short key as a BIGINT, which has another order.
+    template.add("'', 'ASC NULLS LAST'");
+    String number = factory.createColumn();
+    String firstNumber = factory.createColumn();
+    AggregateCall call =
+        new AggregateCall(
+            "arg_min",
+            List.of(
+                Expression.ofColumn(number),
+                Expression.of(template.toString(), terms.toArray(Expression[]::new))),
+            false,
+            List.of(),
+            null,
+            false);
+    Operator firstNumbers =
+        new Aggregate(
+            numberRows(rows, number), window.keys(), Map.of(firstNumber, call), List.of());
+    return selectByNumber(window, rows, firstNumbers, firstNumber, /* isAntiJoin= */ false);
   }
 
   /**

@@ -66,7 +66,8 @@ class DeduplicationTest {
             + ") b USING (k) SELECT k, a.payload, b.payload AS other",
         "FROM (FROM e" + LATEST + ") UNION ALL (FROM repeated" + LATEST + ") UNION ALL FROM e",
         "FROM (FROM e" + LATEST + ") WHERE id > 7200",
-        "FROM e" + LATEST + " ORDER BY id LIMIT 10",
+        "FROM e" + LATEST + " ORDER BY payload LIMIT 10",
+        "FROM e WHERE id > 2500 AND revision <> 1" + LATEST,
         "FROM e" + LATEST + " ORDER BY payload",
         "FROM e QUALIFY row_number() OVER (PARTITION BY k, id % 15000 ORDER BY revision) = 1"
       })
@@ -96,6 +97,27 @@ class DeduplicationTest {
     QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), 3);
     assertThat(exchangesPositions(plan)).isTrue();
     assertThat(plan.stages().get(0).hints().unreducedSql()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id - 3000)::SMALLINT",
+        "nullif(revision, 1) NULLS FIRST, id DESC",
+        "nullif(revision, 1) DESC, id",
+        "id::VARCHAR DESC",
+        "['nan', '-0.0', '0.0', '-inf', NULL][1 + id % 5]::DOUBLE DESC, id",
+        "if(revision = 0, INTERVAL 1 MONTH, to_days((29 + revision)::INTEGER)), id",
+        "[nullif(revision, 0), id]"
+      })
+  void narrowRowsAreSelectedByTheirLeastSortKey(String order) {
+    String sql =
+        "SELECT id, k FROM repeated QUALIFY row_number() OVER (PARTITION BY k ORDER BY "
+            + order
+            + ") = 1";
+
+    assertThat(fixture.runAndCompare(fixture.createRequest(sql), 5).stages().get(1).sql())
+        .contains("arg_min");
   }
 
   @Test

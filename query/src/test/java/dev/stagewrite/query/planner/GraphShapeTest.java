@@ -207,7 +207,7 @@ class GraphShapeTest {
           .last()
           .extracting(StagePlan::description)
           .asString()
-          .contains("anti join");
+          .contains(rank.startsWith("rank") || key.equals("id") ? "anti join" : "semi join");
     }
   }
 
