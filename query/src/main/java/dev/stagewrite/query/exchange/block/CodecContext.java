@@ -61,8 +61,6 @@ final class CodecContext implements AutoCloseable {
   boolean writeCompressed(BlockOutput source, BlockOutput output) {
     if (compressor == null) {
       compressor = new ZstdCompressCtx().setLevel(1);
-      // A table that fits the first-level cache is 5 to 10% faster on blocks, at the same size.
-      compressor.setMinMatch(6).setHashLog(12);
     }
     int size = source.getSize();
     int bound = Math.toIntExact(Zstd.compressBound(size));
