@@ -54,6 +54,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [reader-choice](reader-choice.md) | The scan function is chosen by the estimated fraction of rows that pass. zstd is about 70% of its time. |
 | [planning-time](planning-time.md) | Parallel listings and footer reads cut the planning of 250,000 listed files from about 25 s to 8 s on one machine. |
 | [parquet-encoder](parquet-encoder.md) | A Java encoder reads DuckDB's vectors: about 1.1 CPU s for a batch, against 1.5 s with `COPY`. |
+| [plain-pages](plain-pages.md) | zstd takes at least 16 ns for a PLAIN number. Sorted dictionaries and sampled efforts recover half of what the default encodings cost. |
+| [join-output-order](join-output-order.md) | Sorting a join's larger side by the key makes its output a third of the size. |
 | [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |
 | [file-layout](file-layout.md) | Exchanges by partition and by sampled sort ranges; file sizes; page indexes and Bloom filters |
 
