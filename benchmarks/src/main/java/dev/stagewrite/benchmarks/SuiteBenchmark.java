@@ -40,7 +40,8 @@ public final class SuiteBenchmark implements Callable<Integer> {
   @Option(
       names = "--queries",
       split = ",",
-      description = "Suites (nightly, tpch, unordered, output, layout) or queries, such as q5.")
+      description =
+          "Suites (nightly, tpch, unordered, window, output, layout) or queries, such as q5.")
   private List<String> queryNames = List.of("nightly", "tpch");
 
   @Option(

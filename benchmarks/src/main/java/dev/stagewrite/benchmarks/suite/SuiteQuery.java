@@ -62,6 +62,7 @@ public record SuiteQuery(
     }
     queries.add(readQuery("unordered", "", "aggregate_unordered", Dataset.REFERENCE));
     queries.add(readQuery("unordered", "", "deduplicate_unordered", Dataset.REFERENCE));
+    queries.add(readQuery("window", "", "latest_container_events", Dataset.REFERENCE));
     queries.add(readQuery("output", "", "invoice_lines", Dataset.REFERENCE));
     queries.add(readQuery("output", "output/", "nested_lines", Dataset.TPCH));
     queries.add(readQuery("output", "output/", "joined_lines", Dataset.TPCH));
