@@ -24,7 +24,11 @@ final class JoinRewriter {
 
   /** Turns a filter on the marker of a MARK join into a semi or anti join with the same columns. */
   static Optional<Operator> rewriteFilter(Filter filter) {
-    if (!(Project.skipColumnSelections(filter.input()) instanceof Join join)
+    Operator input = filter.input();
+    while (input instanceof Project project && project.items().isEmpty()) {
+      input = project.input();
+    }
+    if (!(input instanceof Join join)
         || join.markerColumn() == null
         || join.keys().isEmpty()
         || !join.conditions().isEmpty()

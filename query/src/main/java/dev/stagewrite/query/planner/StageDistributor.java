@@ -109,10 +109,7 @@ final class StageDistributor {
     } else if (operator instanceof Sort sort) {
       return windows.planLimit(sort, planOperator(sort.input()));
     } else if (operator instanceof Join join) {
-      return new JoinReorderer(inputs)
-          .reorderJoin(join)
-          .map(this::planOperator)
-          .orElseGet(() -> planJoin(JoinRewriter.simplifyKeys(join)));
+      return planJoin(JoinRewriter.simplifyKeys(join));
     } else if (operator instanceof SetOperation operation) {
       return planSetOperation(operation);
     } else if (operator instanceof SharedReference reference) {

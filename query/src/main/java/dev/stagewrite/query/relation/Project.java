@@ -31,13 +31,6 @@ public record Project(Operator input, List<String> keptColumns, Map<String, Expr
     return new Project(input, List.of(), items);
   }
 
-  /** Returns the operator below any projections that only remove columns. */
-  public static Operator skipColumnSelections(Operator operator) {
-    return operator instanceof Project project && project.items.isEmpty()
-        ? skipColumnSelections(project.input)
-        : operator;
-  }
-
   /** Returns the input column of each item that only copies one. */
   public Map<String, String> listCopiedColumns() {
     Map<String, String> oldNames = new HashMap<>();
