@@ -64,6 +64,17 @@ class WriterMetadataTest extends InputTestBase {
   }
 
   @Test
+  void readsConvertedTimestampAsDuckDbDoesUnlessSparkWroteIt() throws IOException {
+    Path path =
+        fixture.writeParquet("in.parquet", "SELECT TIMESTAMP_MS '1970-01-01 20:00:00' AS t");
+    fixture.editFooter(path, footer -> footer.getSchema().get(1).unsetLogicalType());
+    assertThat(fixture.queryInput("in.parquet", "SELECT t, t AT TIME ZONE 'UTC' FROM t"))
+        .containsExactly("1970-01-01 20:00:00|1970-01-02 01:30:00+05:30");
+    addProperties(path, SPARK);
+    assertThat(fixture.readRows("in.parquet")).containsExactly("1970-01-02 01:30:00+05:30");
+  }
+
+  @Test
   void rebasesLegacyCalendarAndDoesNotPruneByStoredValues() throws IOException {
     // Midnight of 0001-01-01, 1582-10-04 and 2027-01-05 in the hybrid calendar, at UTC+05:30.
     Path path =
