@@ -9,6 +9,8 @@ import dev.stagewrite.query.plan.Reproducibility;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,18 @@ class DeduplicationTest {
         "FROM e QUALIFY row_number() OVER (PARTITION BY k, id % 15000 ORDER BY revision) = 1"
       })
   void givesTheSingleMachineResult(String sql) {
+    assertThat(exchangesPositions(fixture.runAndCompare(fixture.createRequest(sql), 1))).isTrue();
+  }
+
+  /** DuckDB runs the list as a join, which would reorder the rows if it swapped the sides. */
+  @Test
+  void bothScansAgreeOnPositionsUnderAnInListLongerThanABatch() {
+    String values =
+        IntStream.range(0, 900)
+            .filter(value -> value % 7 > 0)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(", "));
+    String sql = "FROM many_files WHERE k % 900 IN (" + values + ")" + LATEST;
     assertThat(exchangesPositions(fixture.runAndCompare(fixture.createRequest(sql), 1))).isTrue();
   }
 
