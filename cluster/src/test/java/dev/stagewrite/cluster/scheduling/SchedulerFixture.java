@@ -155,6 +155,9 @@ abstract class SchedulerFixture {
 
               @Override
               public void restartStage(int lostBatchIndex, int consumerBatchIndex) {
+                if (isPublishing) {
+                  throw new AssertionError("A job without exchange data restarted a stage");
+                }
                 restarts.add(List.of(lostBatchIndex, consumerBatchIndex));
               }
 
