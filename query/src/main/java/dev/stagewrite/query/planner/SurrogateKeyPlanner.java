@@ -77,7 +77,7 @@ final class SurrogateKeyPlanner {
           if (source instanceof Source.InputScan dimension
               && source.viewName().equals(scan.sourceName())) {
             List<String> keys = listKeys(aggregate, scan, dimension);
-            if (isWorthwhile(input, dimension, keys)) {
+            if (isSurrogateCheaper(input, dimension, keys)) {
               return replaceKeys(
                   aggregate, input, Subplan.scanSource(dimension, scan.sourceColumns()), keys);
             }
@@ -119,7 +119,7 @@ final class SurrogateKeyPlanner {
   }
 
   /** All slots wait for one more stage, which sorts the dimension on one of them. */
-  private boolean isWorthwhile(Subplan input, Source.InputScan dimension, List<String> keys) {
+  private boolean isSurrogateCheaper(Subplan input, Source.InputScan dimension, List<String> keys) {
     double stageRowCount =
         dimension.estimate().rowCount()
             + (settings.sizing().batchSizeBytes() == null ? ExchangePlanner.SMALL_ROW_COUNT : 0);
