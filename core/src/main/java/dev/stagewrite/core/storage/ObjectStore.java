@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,11 +101,12 @@ public interface ObjectStore {
   Duration getListingStaleness(Location prefix);
 
   /**
-   * Returns whether {@code location} is a good name for the object with {@code ordinal}. Objects
-   * with consecutive ordinals and such names load the store's nodes evenly. Sends no request.
+   * Returns the test for a good name of a new object below {@code prefix}. Objects with consecutive
+   * ordinals and such names load the store's nodes evenly. It may ask nodes for their load, and
+   * never fails.
    */
-  default boolean isBalancedLocation(Location location, long ordinal) {
-    return true;
+  default Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
+    return location -> true;
   }
 
   /** Passes every page of a listing to {@code consumer}. */

@@ -5,6 +5,7 @@ import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +68,11 @@ public final class ObjectStores {
       }
 
       @Override
-      public boolean isBalancedLocation(Location location, long ordinal) {
+      public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
         ObjectStore store = s3Store;
-        return store == null
-            || location.isLocal()
-            || routes.findRoute(location) != null
-            || store.isBalancedLocation(location, ordinal);
+        return store == null || prefix.isLocal() || routes.findRoute(prefix) != null
+            ? super.choosePlacement(prefix, ordinal, sizeBytes)
+            : store.choosePlacement(prefix, ordinal, sizeBytes);
       }
 
       // Created on first use, so that a local job needs no S3 settings.

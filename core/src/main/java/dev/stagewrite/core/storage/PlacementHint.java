@@ -21,7 +21,7 @@ record PlacementHint(
   static final String HEADER_NAME = "x-stagewrite-placement";
   static final PlacementHint ABSENT = new PlacementHint("", 0, Set.of(), Set.of());
 
-  private static final int REPLICA_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
   private static final Pattern FORMAT =
       Pattern.compile("v1 groups=(\\d{1,9}) holds=([\\d,]*) leads=([\\d,]*)");
   private static final Pattern GROUP_INDEX = Pattern.compile("\\d{1,9}");
@@ -62,16 +62,13 @@ record PlacementHint(
   }
 
   /**
-   * Returns whether a key is in the group of {@code ordinal}. Any run of ordinals covers the groups
-   * evenly, and consecutive ones share no node.
+   * Returns the group of {@code ordinal}. Any run of ordinals covers the groups evenly, and
+   * consecutive ones share no node.
    */
-  boolean isBalanced(int keyHash, long ordinal) {
-    if (groupCount == 0) {
-      return true;
-    }
+  int getBalancedGroup(long ordinal) {
     long position = (long) REPLICA_COUNT * Math.floorMod(ordinal, groupCount);
     long shift = groupCount % REPLICA_COUNT == 0 ? position / groupCount : 0;
-    return keyHash % groupCount == (position + shift) % groupCount;
+    return (int) ((position + shift) % groupCount);
   }
 
   Role getRole(int keyHash) {

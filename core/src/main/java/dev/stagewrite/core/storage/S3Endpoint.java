@@ -1,10 +1,13 @@
 package dev.stagewrite.core.storage;
 
-import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
 import java.time.Clock;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -23,20 +26,25 @@ import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
 import org.apache.hc.core5.pool.PoolReusePolicy;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 
 /** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
+  private static final Executor PROBE_EXECUTOR =
+      Executors.newCachedThreadPool(Parallelism.createThreadFactory("s3-probe"));
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
   final CloseableHttpClient client;
   final AtomicInteger activeRequestCount = new AtomicInteger();
   private final PoolingHttpClientConnectionManager connections;
-  private final AtomicBoolean isProbing = new AtomicBoolean();
+
   private final AtomicLong latencyNanos = new AtomicLong();
   private volatile long answeredAtNanos = System.nanoTime();
   private volatile PlacementHint placement = PlacementHint.ABSENT;
+  private volatile @Nullable NodeLoad load;
+  private CompletableFuture<Void> lastProbe = CompletableFuture.completedFuture(null);
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
@@ -95,7 +103,16 @@ final class S3Endpoint {
     return placement;
   }
 
-  void recordPlacement(HttpResponse response) {
+  /** Returns the load that the endpoint has reported since {@code sinceNanos}. */
+  Optional<NodeLoad> findLoad(long sinceNanos) {
+    return Optional.ofNullable(load).filter(last -> last.receivedAtNanos() - sinceNanos >= 0);
+  }
+
+  void recordHints(HttpResponse response) {
+    Header loadHeader = response.getFirstHeader(NodeLoad.HEADER_NAME);
+    if (loadHeader != null) {
+      load = NodeLoad.parseHeader(loadHeader.getValue(), System.nanoTime());
+    }
     Header header = response.getFirstHeader(PlacementHint.HEADER_NAME);
     if (header != null && !placement.header().equals(header.getValue())) {
       placement = PlacementHint.parseHeader(header.getValue());
@@ -107,24 +124,21 @@ final class S3Endpoint {
     connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
   }
 
-  /** Runs {@code probe} in the background, unless one is running. */
-  void startProbe(Runnable probe) {
-    if (isProbing.compareAndSet(false, true)) {
-      Thread thread =
-          new Thread(
+  /** Runs {@code probe} in the background, unless one is running, and returns the running one. */
+  synchronized CompletableFuture<Void> startProbe(Runnable probe) {
+    if (lastProbe.isDone()) {
+      lastProbe =
+          CompletableFuture.runAsync(
               () -> {
                 try {
                   probe.run();
-                } catch (StagewriteException e) {
+                } catch (RuntimeException e) {
                   recordFailure();
-                } finally {
-                  isProbing.set(false);
                 }
               },
-              "s3-probe");
-      thread.setDaemon(true);
-      thread.start();
+              PROBE_EXECUTOR);
     }
+    return lastProbe;
   }
 
   void closeConnections() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -192,10 +193,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public boolean isBalancedLocation(Location location, long ordinal) {
-    return transport
-        .findPlacement(location.getBucket())
-        .isBalanced(PlacementHint.computeKeyHash(location), ordinal);
+  public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
+    return transport.choosePlacement(prefix, ordinal, sizeBytes);
   }
 
   @Override

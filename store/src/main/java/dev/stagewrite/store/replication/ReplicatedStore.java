@@ -198,7 +198,9 @@ public final class ReplicatedStore implements KeyValueStore {
             .filter(group -> group.role().equals("LEADER"))
             .map(GroupHealth::groupIndex)
             .sorted()
-            .toList());
+            .toList(),
+        localGroups.values().stream().mapToInt(LocalGroup::countArrivingBodies).sum(),
+        directory.findFreeBytes().orElse(0));
   }
 
   @Override
