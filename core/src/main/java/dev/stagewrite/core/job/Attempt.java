@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,7 @@ public final class Attempt {
     if (writesExchangeData()) {
       return writeExchangeFile(payload, metrics, false);
     }
-    Location location = createKey(startFile(), "", payload.getSizeBytes());
+    Location location = createKey(startFile(), "");
     boolean isDataFile = layout.isPublished();
     if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
       throw StagewriteException.ofInvalidInput(
@@ -107,7 +106,7 @@ public final class Attempt {
             .writeObject(
                 table.getStore(),
                 owner,
-                suffix -> createKey(fileIndex, suffix, isReproducible ? 0 : payload.getSizeBytes()),
+                suffix -> createKey(fileIndex, suffix),
                 payload,
                 isReproducible,
                 job.getKnownBatchCount(layout.stageIndex()).orElse(0));
@@ -129,16 +128,13 @@ public final class Attempt {
   }
 
   /** Skips file numbers until the key gives the store's nodes an even share of the job's files. */
-  private Location createKey(int fileIndex, String suffix, long replicatedBytes) {
+  private Location createKey(int fileIndex, String suffix) {
     long ordinal = (long) job.getId().hashCode() + batchIndex + fileIndex;
-    Predicate<Location> placement =
-        job.getTable()
-            .getStore()
-            .choosePlacement(layout.getFile(batchIndex, id, 0), ordinal, replicatedBytes);
     for (int candidateCount = 1; ; candidateCount++) {
       Location key =
           new Location(layout.getFile(batchIndex, id, nextFileNumber.getAndIncrement()) + suffix);
-      if (candidateCount == KEY_CANDIDATE_LIMIT || placement.test(key)) {
+      if (candidateCount == KEY_CANDIDATE_LIMIT
+          || job.getTable().getStore().isBalancedLocation(key, ordinal)) {
         return key;
       }
     }

@@ -33,8 +33,8 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
   }
 
   @Override
-  public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
-    return delegate.choosePlacement(prefix, ordinal, sizeBytes);
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return delegate.isBalancedLocation(location, ordinal);
   }
 
   private synchronized void checkBucket(Location location) {

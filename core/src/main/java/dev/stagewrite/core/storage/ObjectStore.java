@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +100,11 @@ public interface ObjectStore {
   Duration getListingStaleness(Location prefix);
 
   /**
-   * Returns the test for a good name of a new object below {@code prefix}. Objects with consecutive
-   * ordinals and such names load the store's nodes evenly. It may ask nodes for their load, and
-   * never fails.
+   * Returns whether {@code location} is a good name for the object with {@code ordinal}. Objects
+   * with consecutive ordinals and such names load the store's nodes evenly. Sends no request.
    */
-  default Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
-    return location -> true;
+  default boolean isBalancedLocation(Location location, long ordinal) {
+    return true;
   }
 
   /** Passes every page of a listing to {@code consumer}. */

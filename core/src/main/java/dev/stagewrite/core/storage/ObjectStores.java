@@ -5,7 +5,6 @@ import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +67,12 @@ public final class ObjectStores {
       }
 
       @Override
-      public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
+      public boolean isBalancedLocation(Location location, long ordinal) {
         ObjectStore store = s3Store;
-        return store == null || prefix.isLocal() || routes.findRoute(prefix) != null
-            ? super.choosePlacement(prefix, ordinal, sizeBytes)
-            : store.choosePlacement(prefix, ordinal, sizeBytes);
+        return store == null
+            || location.isLocal()
+            || routes.findRoute(location) != null
+            || store.isBalancedLocation(location, ordinal);
       }
 
       // Created on first use, so that a local job needs no S3 settings.

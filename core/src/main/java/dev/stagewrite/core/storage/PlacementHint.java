@@ -21,7 +21,7 @@ record PlacementHint(
   static final String HEADER_NAME = "x-stagewrite-placement";
   static final PlacementHint ABSENT = new PlacementHint("", 0, Set.of(), Set.of());
 
-  static final int REPLICA_COUNT = 3;
+  private static final int REPLICA_COUNT = 3;
   private static final Pattern FORMAT =
       Pattern.compile("v1 groups=(\\d{1,9}) holds=([\\d,]*) leads=([\\d,]*)");
   private static final Pattern GROUP_INDEX = Pattern.compile("\\d{1,9}");
@@ -62,13 +62,16 @@ record PlacementHint(
   }
 
   /**
-   * Returns the group of {@code ordinal}. Any run of ordinals covers the groups evenly, and
-   * consecutive ones share no node.
+   * Returns whether a key is in the group of {@code ordinal}. Any run of ordinals covers the groups
+   * evenly, and consecutive ones share no node.
    */
-  int getBalancedGroup(long ordinal) {
+  boolean isBalanced(int keyHash, long ordinal) {
+    if (groupCount == 0) {
+      return true;
+    }
     long position = (long) REPLICA_COUNT * Math.floorMod(ordinal, groupCount);
     long shift = groupCount % REPLICA_COUNT == 0 ? position / groupCount : 0;
-    return (int) ((position + shift) % groupCount);
+    return keyHash % groupCount == (position + shift) % groupCount;
   }
 
   Role getRole(int keyHash) {

@@ -8,7 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -35,8 +34,8 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
   }
 
   @Override
-  public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
-    return delegate.choosePlacement(prefix, ordinal, sizeBytes);
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return delegate.isBalancedLocation(location, ordinal);
   }
 
   @Override

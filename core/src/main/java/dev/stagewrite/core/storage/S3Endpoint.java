@@ -1,13 +1,10 @@
 package dev.stagewrite.core.storage;
 
-import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
 import java.time.Clock;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -26,25 +23,20 @@ import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
 import org.apache.hc.core5.pool.PoolReusePolicy;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
-import org.jspecify.annotations.Nullable;
 
 /** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
-  private static final Executor PROBE_EXECUTOR =
-      Executors.newCachedThreadPool(Parallelism.createThreadFactory("s3-probe"));
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
   final CloseableHttpClient client;
   final AtomicInteger activeRequestCount = new AtomicInteger();
   private final PoolingHttpClientConnectionManager connections;
-
+  private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
   private volatile long answeredAtNanos = System.nanoTime();
   private volatile PlacementHint placement = PlacementHint.ABSENT;
-  private volatile @Nullable NodeLoad load;
-  private CompletableFuture<Void> lastProbe = CompletableFuture.completedFuture(null);
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
@@ -103,16 +95,7 @@ final class S3Endpoint {
     return placement;
   }
 
-  /** Returns the load that the endpoint has reported since {@code sinceNanos}. */
-  Optional<NodeLoad> findLoad(long sinceNanos) {
-    return Optional.ofNullable(load).filter(last -> last.receivedAtNanos() - sinceNanos >= 0);
-  }
-
-  void recordHints(HttpResponse response) {
-    Header loadHeader = response.getFirstHeader(NodeLoad.HEADER_NAME);
-    if (loadHeader != null) {
-      load = NodeLoad.parseHeader(loadHeader.getValue(), System.nanoTime());
-    }
+  void recordPlacement(HttpResponse response) {
     Header header = response.getFirstHeader(PlacementHint.HEADER_NAME);
     if (header != null && !placement.header().equals(header.getValue())) {
       placement = PlacementHint.parseHeader(header.getValue());
@@ -124,21 +107,24 @@ final class S3Endpoint {
     connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
   }
 
-  /** Runs {@code probe} in the background, unless one is running, and returns the running one. */
-  synchronized CompletableFuture<Void> startProbe(Runnable probe) {
-    if (lastProbe.isDone()) {
-      lastProbe =
-          CompletableFuture.runAsync(
+  /** Runs {@code probe} in the background, unless one is running. */
+  void startProbe(Runnable probe) {
+    if (isProbing.compareAndSet(false, true)) {
+      Thread thread =
+          new Thread(
               () -> {
                 try {
                   probe.run();
-                } catch (RuntimeException e) {
+                } catch (StagewriteException e) {
                   recordFailure();
+                } finally {
+                  isProbing.set(false);
                 }
               },
-              PROBE_EXECUTOR);
+              "s3-probe");
+      thread.setDaemon(true);
+      thread.start();
     }
-    return lastProbe;
   }
 
   void closeConnections() {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -193,8 +192,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
-    return transport.choosePlacement(prefix, ordinal, sizeBytes);
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    return transport
+        .findPlacement(location.getBucket())
+        .isBalanced(PlacementHint.computeKeyHash(location), ordinal);
   }
 
   @Override

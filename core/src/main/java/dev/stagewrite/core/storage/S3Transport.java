@@ -20,10 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -43,7 +41,6 @@ import org.slf4j.LoggerFactory;
 final class S3Transport implements AutoCloseable {
   static final int BUFFER_BYTES = 128 << 10;
   private static final int MAXIMUM_ERROR_BYTES = 64 << 10;
-  private static final long MAXIMUM_LOAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Transport.class);
 
@@ -104,27 +101,13 @@ final class S3Transport implements AutoCloseable {
         .toList();
   }
 
-  /** Implements {@link ObjectStore#choosePlacement} with the hints that the endpoints have sent. */
-  Predicate<Location> choosePlacement(Location prefix, long ordinal, long sizeBytes) {
-    List<S3Endpoint> endpoints = endpointsByBucket.getOrDefault(prefix.getBucket(), List.of());
-    PlacementHint placement =
-        endpoints.stream()
-            .map(S3Endpoint::getPlacement)
-            .filter(hint -> hint.groupCount() > 0)
-            .findFirst()
-            .orElse(null);
-    if (placement == null) {
-      return location -> true;
-    }
-    int groupIndex =
-        GroupSelector.selectGroup(
-            placement,
-            endpoints,
-            ordinal,
-            sizeBytes,
-            endpoint -> sendProbe(endpoint, S3Call.ofBucket("HEAD", prefix)));
-    return location ->
-        PlacementHint.computeKeyHash(location) % placement.groupCount() == groupIndex;
+  /** Returns the hint of any endpoint of {@code bucket} that has sent one. */
+  PlacementHint findPlacement(String bucket) {
+    return endpointsByBucket.getOrDefault(bucket, List.of()).stream()
+        .map(S3Endpoint::getPlacement)
+        .filter(hint -> hint.groupCount() > 0)
+        .findFirst()
+        .orElse(PlacementHint.ABSENT);
   }
 
   private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call) {
@@ -140,7 +123,6 @@ final class S3Transport implements AutoCloseable {
         (call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES)
             && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
     int keyHash = PlacementHint.computeKeyHash(call.location);
-    long sinceNanos = System.nanoTime() - MAXIMUM_LOAD_AGE_NANOS;
     List<Candidate> candidates = new ArrayList<>(endpoints.size());
     for (S3Endpoint endpoint : endpoints) {
       Role role = hasPlacement ? endpoint.getPlacement().getRole(keyHash) : Role.REPLICA;
@@ -148,8 +130,7 @@ final class S3Transport implements AutoCloseable {
           new Candidate(
               role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
               endpoint.getLatencyNanos(),
-              endpoint.activeRequestCount.get()
-                  + endpoint.findLoad(sinceNanos).map(NodeLoad::writeCount).orElse(0)));
+              endpoint.activeRequestCount.get()));
     }
     return endpoints.get(
         selector.selectEndpoint(
@@ -158,18 +139,18 @@ final class S3Transport implements AutoCloseable {
 
   private void startProbe(S3Endpoint endpoint, Location location) {
     if (!location.getKey().isEmpty()) {
-      CompletableFuture<Void> unused = sendProbe(endpoint, S3Call.ofObject("HEAD", location));
+      endpoint.startProbe(
+          () -> {
+            // No caller waits for a probe, so it has the doubled timeout.
+            Attempts attempts = new Attempts();
+            attempts.timeoutCount = 2;
+            sendAttempt(
+                endpoint,
+                S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+                (response, body) -> true,
+                attempts);
+          });
     }
-  }
-
-  private CompletableFuture<Void> sendProbe(S3Endpoint endpoint, S3Call call) {
-    return endpoint.startProbe(
-        () -> {
-          // No caller waits long for a probe, so it has the doubled timeout.
-          Attempts attempts = new Attempts();
-          attempts.timeoutCount = 2;
-          sendAttempt(endpoint, call.expectStatuses(403, 404), (response, body) -> true, attempts);
-        });
   }
 
   private <T> Optional<T> sendAttempt(
@@ -267,7 +248,7 @@ final class S3Transport implements AutoCloseable {
 
   private static void recordResponse(
       S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
-    endpoint.recordHints(response);
+    endpoint.recordPlacement(response);
     if (response.getCode() >= 500) {
       endpoint.recordFailure();
       return;

@@ -42,7 +42,7 @@ class PlacementHintTest {
         int keyHash = group;
         assertThat(
                 LongStream.range(-7, groupCount - 7)
-                    .filter(ordinal -> hint.getBalancedGroup(ordinal) == keyHash))
+                    .filter(ordinal -> hint.isBalanced(keyHash, ordinal)))
             .hasSize(1);
       }
     }

@@ -103,18 +103,8 @@ public interface KeyValueStore extends AutoCloseable {
    */
   record GroupHealth(int groupIndex, String role, long backlogEntryCount) {}
 
-  /**
-   * The groups of which this node holds a replica, and those that it currently leads.
-   *
-   * @param writeCount the bodies that this node is receiving
-   * @param freeBytes the free space of its disk; 0 if that is unknown
-   */
-  record Placement(
-      int groupCount,
-      List<Integer> heldGroups,
-      List<Integer> ledGroups,
-      int writeCount,
-      long freeBytes) {}
+  /** The groups of which this node holds a replica, and those that it currently leads. */
+  record Placement(int groupCount, List<Integer> heldGroups, List<Integer> ledGroups) {}
 
   /** Returns this node's share of the keys at once. */
   Placement getPlacement();

@@ -94,11 +94,6 @@ public final class BodyFiles {
     Files.deleteIfExists(partialFile);
   }
 
-  /** Returns the number of copies in progress. Does not block. */
-  public int countArrivingBodies() {
-    return partialFiles.size();
-  }
-
   boolean isArriving(BodyId body) {
     return partialFiles.containsValue(body);
   }

@@ -10,7 +10,6 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.OptionalLong;
 
 /** A node's locked data directory. */
 public final class DataDirectory implements AutoCloseable {
@@ -100,15 +99,10 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Returns whether {@code sizeBytes} are free; false if the file system cannot be queried. */
   public boolean hasFreeBytes(long sizeBytes) {
-    return findFreeBytes().orElse(-1) >= sizeBytes;
-  }
-
-  /** Returns empty if the file system cannot be queried. */
-  public OptionalLong findFreeBytes() {
     try {
-      return OptionalLong.of(getFreeBytes());
+      return getFreeBytes() >= sizeBytes;
     } catch (UncheckedIOException e) {
-      return OptionalLong.empty();
+      return false;
     }
   }
 

@@ -40,7 +40,6 @@ final class LocalGroup implements AutoCloseable {
   private static final long CONFIRMATION_HEDGE_DELAY_MILLIS = 20;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 2000;
   private static final long RELAY_TIMEOUT_MILLIS = 1000;
-  private final BodyFiles files;
   private final BodyEnvironment environment;
   private final int groupIndex;
   private final PeerClient client;
@@ -59,7 +58,7 @@ final class LocalGroup implements AutoCloseable {
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.client = client;
-    files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
+    BodyFiles files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
     bodies = new GroupBodies(environment, groupIndex, files);
     maintenance =
         new BodyMaintenance(environment, context, replicaEnvironment.settings(), files, bodies);
@@ -245,9 +244,5 @@ final class LocalGroup implements AutoCloseable {
   public void close() {
     maintenance.close();
     replica.close();
-  }
-
-  int countArrivingBodies() {
-    return files.countArrivingBodies();
   }
 }

@@ -198,9 +198,7 @@ public final class ReplicatedStore implements KeyValueStore {
             .filter(group -> group.role().equals("LEADER"))
             .map(GroupHealth::groupIndex)
             .sorted()
-            .toList(),
-        localGroups.values().stream().mapToInt(LocalGroup::countArrivingBodies).sum(),
-        directory.findFreeBytes().orElse(0));
+            .toList());
   }
 
   @Override

@@ -8,18 +8,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Tells clients which keys this node holds and how busy it is, so that they can avoid forwarded
- * requests and backlogs (docs/s3-api.md). Each event loop has its own instance.
+ * Tells clients which keys this node holds, so that they can avoid forwarded requests
+ * (docs/s3-api.md). Each event loop has its own instance.
  */
 final class PlacementHeader {
   private static final CharSequence NAME = HttpHeaders.createOptimized("x-stagewrite-placement");
-  private static final CharSequence LOAD_NAME = HttpHeaders.createOptimized("x-stagewrite-load");
-  private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final KeyValueStore store;
   private long expiresAtNanos = System.nanoTime();
   private CharSequence value = "";
-  private CharSequence loadValue = "";
 
   PlacementHeader(KeyValueStore store) {
     this.store = store;
@@ -38,11 +36,8 @@ final class PlacementHeader {
                   + formatGroups(placement.heldGroups())
                   + " leads="
                   + formatGroups(placement.ledGroups()));
-      loadValue =
-          HttpHeaders.createOptimized(
-              "v1 writes=" + placement.writeCount() + " free=" + placement.freeBytes());
     }
-    response.putHeader(NAME, value).putHeader(LOAD_NAME, loadValue);
+    response.putHeader(NAME, value);
   }
 
   private static String formatGroups(List<Integer> groups) {

@@ -48,7 +48,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public Placement getPlacement() {
-    return new Placement(1, List.of(0), List.of(0), 2, 1000);
+    return new Placement(1, List.of(0), List.of(0));
   }
 
   @Override

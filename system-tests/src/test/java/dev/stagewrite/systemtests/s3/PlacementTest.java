@@ -55,8 +55,8 @@ class PlacementTest {
         assertThat(listLocationsOfGroup(1))
             .allMatch(
                 location ->
-                    store.choosePlacement(location, 3, 0).test(location)
-                        && !store.choosePlacement(location, 4, 0).test(location));
+                    store.isBalancedLocation(location, 3)
+                        && !store.isBalancedLocation(location, 4));
         byte[] content = new byte[200_000];
         for (Location location : listLocationsOfGroup(1)) {
           store.putObject(location, Payload.of(content), WriteCondition.NONE);
