@@ -72,6 +72,19 @@ class PageCopyTest {
   }
 
   @Test
+  void copiesEveryColumnInSeveralBatches() {
+    for (int index = 0; index < 8; index++) {
+      appendRows(
+          "SELECT range AS id, md5(range::VARCHAR) AS text FROM range(%s, %s)"
+              .formatted(5000 * index, 5000 * (index + 1)));
+    }
+
+    assertThat(compactAndListCopiedColumns(createCompaction().withTargetFileSizeBytes(320_000L)))
+        .containsExactlyInAnyOrder("id", "text");
+    assertThat(listFiles(table)).hasSizeBetween(2, 4);
+  }
+
+  @Test
   void encodesAColumnWhoseTypeWasWidened() {
     for (String start : List.of("0", "20000")) {
       appendRows(
@@ -103,10 +116,18 @@ class PageCopyTest {
         1);
   }
 
-  /** Checks the rows and the statistics, and returns the columns whose stored size is unchanged. */
+  private QueryRequest createCompaction() {
+    return QueryRequest.ofCompaction("compact", table.getLocation());
+  }
+
   private List<String> compactAndListCopiedColumns() {
+    return compactAndListCopiedColumns(createCompaction());
+  }
+
+  /** Checks the rows and the statistics, and returns the columns whose stored size is unchanged. */
+  private List<String> compactAndListCopiedColumns(QueryRequest compaction) {
     Map<String, Long> previousSizes = sumColumnSizes();
-    fixture.runJob(fixture.openJob(QueryRequest.ofCompaction("compact", table.getLocation())), 1);
+    fixture.runJob(fixture.openJob(compaction), 1);
 
     new TableVerifier(fixture.getEnvironment())
         .verifyTable(table.getLocation(), null, false)
