@@ -2,13 +2,17 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.SizingSettings;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -132,6 +136,38 @@ class DeduplicationTest {
 
     assertThat(fixture.runAndCompare(fixture.createRequest(sql), 5).stages().get(1).sql())
         .contains("arg_min");
+  }
+
+  @Test
+  void resultMayBeUpserted() {
+    String rows = "FROM e WHERE k IS NOT NULL";
+    QueryRequest first =
+        fixture.createRequest(rows + " AND id < 9000" + LATEST).withUpsertKeys(List.of("k"));
+    fixture.runAndCompare(first, 6);
+
+    QueryRequest second =
+        QueryRequest.of("second", first.table(), rows + LATEST, first.inputs())
+            .withBatchSizeBytes(0L)
+            .withUpsertKeys(List.of("k"));
+
+    assertThat(exchangesPositions(fixture.runAndCompare(second, 7))).isTrue();
+  }
+
+  @Test
+  void splitsWithIdsAreNeverCombined() {
+    JobDefinition job =
+        new QueryPlanner(fixture.getEnvironment(), 1)
+            .defineJob(fixture.createRequest("FROM many_files" + LATEST), Optional.empty());
+    List<BatchDescription> batches =
+        job.stages().get(2).batchInputs().stream().map(BatchDescription.class::cast).toList();
+    BatchCombiner combiner =
+        new BatchCombiner(
+            new SizingSettings(1, null, 0),
+            QueryPlan.parsePlan(job.producer()).stages().get(2),
+            batches);
+
+    assertThat(combiner.combineForFileSize(128 << 20)).hasSize(26).isEqualTo(batches);
+    assertThat(combiner.combineForExchange()).isEqualTo(batches);
   }
 
   @Test
