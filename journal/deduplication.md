@@ -21,3 +21,28 @@ The last plan was expected to win, since it sorts 6% of the rows. Its hash aggre
 
 The third is used when rows are at least 1.5 times as wide as their keys in a hash table. It also holds no wide row in memory.
 It needs both scans to return one order, so its stage runs on one thread for each batch.
+
+## Exchanging only the keys
+
+Whole rows still crossed the exchange, 2.7 GB for 2.2 GB of input, only to be written unchanged. Now the second scan reads the input files again. The
+first stage exchanges keys and positions, the second ranks them, and each batch of the third fetches the positions in its own split.
+
+| Question | Chosen | Rejected, and not built |
+|---|---|---|
+| A row's position | A split id from the plan, and the row's number after the filters. The batches of both scans are fixed together | A file and a row index, which both readers would have to return, and for which a batch of many files would read many partitions |
+| Reaching the split | An exchange hashed by the split id | A broadcast of all positions, which grows with the job |
+| Ties | The second stage decides them once, and its small output is replicated | Comparing keys in the third stage, which cannot tell exact duplicates apart |
+| A frequent key in a large job | A row that is outranked in its own split gets a salt, and goes to any batch | Dropping it there: the third stage would then keep it |
+
+Median seconds (range) of three alternated runs on a virtual machine with 8 cores, at `--scale 0.4`:
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| The key exchange | `deduplicate_events` | 22.1 (21.3 to 24.9); 148 CPU s; 2,721 MB exchanged; 2,379 MB written | 13.7 (12.0 to 14.9); 90 CPU s; 620 MB; 1,871 MB |
+| For exchanged whole rows, `arg_min` of the row number by a sort key in place of the window | `deduplicate_unordered` | 12.6 (11.9 to 12.6); 74 CPU s | 8.1 (7.9 to 8.4); 56 CPU s |
+
+The output is smaller because the rows keep their input order. The second row's wall time also includes [a smaller last round](scan-rounds.md).
+That query's keys are too large a part of its rows for a key exchange. Its `arg_min` cannot spill, so only stages that run in passes use it.
+
+The rejected plan above, which ranks only repeated keys, wins on the rows of one pass: 63 to 76 ms against 97 to 111 for 680,000 rows on one thread.
+The second stage uses it.

@@ -32,3 +32,8 @@ With 128 partitions in place of 512, producers took 9.0, 8.9 and 9.2 CPU s again
 After running out of memory, a batch first takes more passes, and then other slots' memory. Waiting for all of it would be safe, but would let one endless query stop every other job on the
 worker. So a batch holds half of the slots and borrows the idle ones. A worker can then exceed its engines' memory by up to half, if new batches fill those slots.
 For the same reason, a stage of one batch uses idle cores without holding them.
+
+## Tried again
+
+After the writer had become faster, 512 partitions in place of 128 changed the geometric mean of three nightly queries from 1.862 to 1.861 s, and their CPU time from 10.0 to 10.7 s.
+`DUCKDB_JE_MALLOC_CONF=dirty_decay_ms:10000,narenas:2` left that of five queries at 1.343 s, although clearing pages takes up to 17% of a join's or an aggregate's CPU time.

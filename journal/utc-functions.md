@@ -34,3 +34,6 @@ Three alternating runs on 8 cores, over 2.1 GB, with only this change:
   whose parts the planner cannot know, now stay with ICU.
 - A result column with the name of its source column made the analysis circular, and the whole stage kept ICU, as in `priced_deliveries`.
 - A constant interval without months is added as an integer. `quality_summary` over 10.9 million rows took 0.68 CPU s in place of 0.96.
+
+With only these changes, the medians of three alternated runs over 2 GB went from 1.69 to 1.52 s for `quality_summary`, and from 3.13 to 2.79 s for `priced_deliveries`.
+Both used a tenth less CPU time, and the ranges of both overlap.

@@ -1,0 +1,38 @@
+# Rounds of short stages
+
+## Problem
+
+A scan of up to about 1.9 GB had one batch for each of 8 slots. All slots waited for the first fetch, a quarter of TPC-H 6's stage. One replay added a whole
+round: TPC-H 1's scan took 804 ms for 385 ms of computing in each slot. The consumers of most exchanges had one or two rounds, with the same effects.
+
+Figures are the median seconds (range) of three runs on a virtual machine with 8 cores and one worker. Its speed varied by half within minutes, so the
+variants alternated run by run. TPC-H has scale factor 10, and the nightly suite 2 GB of events.
+
+## Scans that feed an exchange
+
+The round count is the square root of a slot's bytes over a batch's fixed work, and at most four. Compared with one round:
+
+| Query | One round | Up to four |
+|---|---|---|
+| TPC-H 1 | 0.93 (0.92 to 1.00) | 0.84 (0.77 to 0.86) |
+| TPC-H 6 | 0.45 (0.42 to 0.46) | 0.40 (0.40 to 0.46) |
+| TPC-H 15 | 0.48 (0.46 to 0.48) | 0.42 (0.41 to 0.44) |
+| TPC-H 8 | 0.80 (0.77 to 0.84) | 0.96 (0.90 to 1.00) |
+| TPC-H 9 | 1.51 (1.47 to 1.53) | 1.81 (1.73 to 1.94) |
+| All 22, geometric mean | 0.656 | 0.659 |
+
+The losses came from broadcasts. I had assumed 30 ns for each broadcast row, and a further batch cost over 200. The estimates of filtered build sides were also too high
+to predict a broadcast at all. So a row now counts eight times as much, any filtered build side counts, and the root is rounded down.
+Nightly scans of the events did not change, since their files already gave 37 batches.
+
+## Consumers of an exchange
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Further rounds from 12 MB for each batch, in place of 48 | `monthly_statements`, `carrier_on_time_rate`, `undelivered_shipments` | 1.22, geometric mean | 1.16, which is noise: their stages kept 8 batches |
+| The last round cut in four | `events_with_shipments` | 8.57 (7.55 to 8.95) | 7.58 (5.82 to 8.00) |
+| | `shipment_milestones` | 3.81 (3.79 to 4.64) | 3.70 (3.59 to 4.01) |
+| | `aggregate_unordered` | 5.57 (5.44 to 6.25) | 5.49 (5.30 to 5.93) |
+
+The first change only lets exchanges from 200 MB use the second. More equal rounds alone do not reduce the expected cost of replays: each is shorter, but more likely.
+The price of the cut is 40 output files in place of 16. Stages of four or more rounds keep full files.
