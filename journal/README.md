@@ -32,7 +32,9 @@ Each entry records one design decision or check, with its options, measurements 
 | [adaptive-joins](adaptive-joins.md) | A measured build side is broadcast by inlining the probe stage, or filters it by a Bloom filter in the exchange writer. |
 | [exchange-copies](exchange-copies.md) | Exchange data can have three copies in the store, one, or stay on workers. Each mode gave the right rows after nodes were killed. |
 | [first-rank](first-rank.md) | A first pass in the scan halved the CPU time of a deduplication, but only if a key's rows shared a file. The next entry replaced it. |
-| [deduplication](deduplication.md) | Ranking only keys and row numbers took 1.3 CPU s on wide rows, against 3.8 s for DuckDB's plan. |
+| [deduplication](deduplication.md) | Ranking only keys and row numbers took 1.3 CPU s on wide rows, against 3.8 s for DuckDB's plan. Exchanging only those cut a job from 22 to 14 s. |
+| [surrogate-keys](surrogate-keys.md) | An aggregate groups by an integer in place of a dimension's text columns, and exchanges a distinct value by buckets. |
+| [scan-rounds](scan-rounds.md) | Short scans get up to four rounds, and an exchange's consumers end with small batches. Each gained about a tenth on some queries. |
 | [global-windows](global-windows.md) | Ranks and running totals without `PARTITION BY` run in sampled ranges, at four times the CPU of one batch. |
 | [utc-functions](utc-functions.md) | Calendar functions bypass ICU in UTC jobs, which about halved the time of two nightly queries. |
 | [engine-guards](engine-guards.md) | Rewrites of the syntax tree avoid DuckDB's wrong results, many of them found by running its later tests. |
