@@ -54,6 +54,45 @@ old design left behind, and for what the new parts define twice.
 | The fallback for the listing staleness in both S3 clients | Two statements around different transports |
 | `JobDefinition.withRewrite`, `EngineSettings.withSpillLimitBytes`, `Batch.getScanReader`, and a constructor each of `Worker`, `BatchRunner` and `PeerSecurity` | Only tests call them, to set up or observe what they check |
 
+## The speed work of 0.2.0
+
+A model that had not written these changes read the product code of the key exchange, the surrogate keys, bulk exchange reads, loss recovery,
+the heap sort, page copies and the encoder. It found no wrong result. It ran no fault test, and judged memory at 40 TB only by reading.
+
+### Suspected defects
+
+About 80 queries were aimed at the new plans, and all matched plain DuckDB. Some did not reach the plan that they were written for.
+
+| Suspicion | Why it is none |
+|---|---|
+| DuckDB runs a long `IN` list as a join, so the two scans of a key exchange could number their rows differently | The results matched, also with a list longer than the batch, which is now a test. A list of over 1,000 values is a join in the plan, and gets no key exchange |
+| Iceberg deletes could reorder one of those scans | They are a bitmap, not a join |
+| `create_sort_key` orders intervals, `TIMETZ` and `VARIANT` unlike `ORDER BY` | The bound plan already wraps those terms in their normalizing functions |
+| A retry in several passes repeats the scan beside a `BY_SPLIT` source | A batch with a split has one pass |
+| A compaction that copies every column leaves the scan function none | The file id and the partition remain. This is now a test |
+| An earlier build ignores `order` or `splitId`, and writes unsorted or wrong rows | Records are decoded strictly (rule 17) |
+| A fetch that is kept for a retry is never deleted | It expires, or ends with its job's runner |
+
+### Timestamps without a logical type
+
+Parquet's `LogicalTypes.md` maps a bare `TIMESTAMP_MILLIS` to an instant, and we read it as `TIMESTAMP`.
+
+| Option | Result |
+|---|---|
+| `TIMESTAMPTZ`, as the format says | Differs from DuckDB 2.0.1, which reads `TIMESTAMP`. The format also says that libraries gave local times this annotation, and `--time-zone` would shift those |
+| Refuse it outside UTC | Stops jobs that equal DuckDB today, and the file cannot answer the question |
+| **`TIMESTAMP`, unless Spark's or Arrow's metadata or another file says otherwise** | Kept. No value changes, and `AT TIME ZONE 'UTC'` gives the instant. `WriterMetadataTest` now pins it |
+
+### Tests and thresholds
+
+- No fault test's limit or seed changed, and the divided test classes kept every assertion. The scheduler's fixture had lost its check that a job
+  without exchange data never restarts a stage; it is restored.
+- One rule depends on the topology: workers on a loopback address compress fewer exchanged strings. It is kept, since a local cluster gains too.
+  Figures from one machine therefore understate the CPU time of an exchange between machines.
+- The cost constants in `BatchSizer` and `JoinClusterer` were calibrated on the benchmark suites, and not checked on other data. They change no result.
+- Five rules now shorten batches: three in `BatchSizer`, one in `ExchangeSizer` and one in `OutputFileSizer`. Each has its own constants.
+  They were not merged, because that would need all their measurements again.
+
 ## 0.1.0
 
 ### A lost update in Spark
