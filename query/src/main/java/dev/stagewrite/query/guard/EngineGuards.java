@@ -52,6 +52,7 @@ public final class EngineGuards {
       isChanged |=
           expressionGuards.rewriteNode(node)
               || queryGuards.rewriteNode(node)
+              || RangeFrameGuard.rewriteNode(node)
               || MapLiterals.rewriteNode(trees, node, nodes);
       JsonNode original = unnamedItems.get(node);
       if (original != null && !original.equals(node)) {

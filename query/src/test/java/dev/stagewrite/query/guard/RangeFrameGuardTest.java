@@ -1,0 +1,55 @@
+package dev.stagewrite.query.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.query.engine.Engine;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The defect depends on the heap's content, so no query shows it reliably. */
+class RangeFrameGuardTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "count(*)                        | k                  | 0 1 1 3 5",
+        "sum(v)                          | k NULLS FIRST      | 4 5 5 9 4",
+        "sum(v)                          | k DESC             | 7 3 3 - 12",
+        "sum(DISTINCT v) FILTER (v <> 3) | k DESC NULLS FIRST | 6 4 4 4 4",
+        "first_value(v)                  | k                  | - 1 1 1 1",
+        "LAST(v)                         | k                  | - 1 1 2 4",
+        "nth_value(v, 2)                 | k                  | - - - 2 2",
+        "string_agg(v, '')               | k                  | - 1 1 122 12234",
+        "string_agg(v, '' ORDER BY -v)   | k                  | - 1 1 221 43221"
+      })
+  void mirrorsFrameAndKeepsValues(String call, String order, String expectedValues) {
+    try (Engine engine = new Engine(directory, 1)) {
+      String sql = EngineGuards.rewriteSql(engine, formatQuery(call, order));
+
+      assertThat(sql).doesNotContain("PRECEDING");
+      assertThat(String.join(" ", engine.query(sql, row -> row.getString(1))))
+          .isEqualTo(expectedValues);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rank()", "lag(v)"})
+  void keepsOrderOfFunctionWithoutFrame(String call) {
+    try (Engine engine = new Engine(directory, 1)) {
+      assertThat(EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
+          .isEqualTo(formatQuery(call, "k"));
+    }
+  }
+
+  private static String formatQuery(String call, String order) {
+    return """
+        SELECT coalesce((%s OVER w)::VARCHAR, '-') AS result FROM (VALUES (1, 1), (2, 2), (2, 2), (4, 3), (NULL, 4)) t(k, v)
+        WINDOW w AS (ORDER BY %s RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) ORDER BY v"""
+        .formatted(call, order);
+  }
+}
