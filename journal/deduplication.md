@@ -45,4 +45,5 @@ The output is smaller because the rows keep their input order. The second row's 
 That query's keys are too large a part of its rows for a key exchange. Its `arg_min` cannot spill, so only stages that run in passes use it.
 
 The rejected plan above, which ranks only repeated keys, wins on the rows of one pass: 63 to 76 ms against 97 to 111 for 680,000 rows on one thread.
-The second stage uses it.
+The second stage uses it, but gains far less: it computed for 11.0 to 15.7 s against 13.9 to 14.8, and the job took 10.2 s against 10.1. Two thirds of the job
+are now the third stage, which decodes and encodes Parquet.
