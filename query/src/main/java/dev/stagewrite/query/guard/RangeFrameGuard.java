@@ -1,6 +1,7 @@
 package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.relation.AggregateCall;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -18,6 +19,10 @@ final class RangeFrameGuard {
 
   private static final Pattern VALUE_FUNCTIONS = Pattern.compile("(first|last|nth)_value");
 
+  /** These follow the frame's order, and ignore an ORDER BY among their arguments. */
+  private static final Pattern ORDER_SENSITIVE_MACROS =
+      Pattern.compile("json_group_(array|object)|variant_group_array");
+
   private RangeFrameGuard() {}
 
   /** Returns whether it changed {@code node}. */
@@ -28,6 +33,11 @@ final class RangeFrameGuard {
       return false;
     }
     String function = node.path("function_name").asText().toLowerCase(Locale.ROOT);
+    if (ORDER_SENSITIVE_MACROS.matcher(function).matches()) {
+      throw StagewriteException.ofInvalidInput(
+          "DuckDB can compute a wrong %s() over RANGE BETWEEN UNBOUNDED PRECEDING AND ... PRECEDING. Use list() over that frame, and convert its result",
+          function);
+    }
     if (node.path("arg_orders").isEmpty()) {
       if (FRAMELESS_FUNCTIONS.matcher(function).matches()) {
         return false;

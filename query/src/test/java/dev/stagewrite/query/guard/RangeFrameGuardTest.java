@@ -1,6 +1,7 @@
 package dev.stagewrite.query.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Engine;
 import java.nio.file.Path;
@@ -43,6 +44,15 @@ class RangeFrameGuardTest {
     try (Engine engine = new Engine(directory, 1)) {
       assertThat(EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
           .isEqualTo(formatQuery(call, "k"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json_group_array(v)", "'json_group_object(v, k)'", "variant_group_array(v)"})
+  void refusesMacroWhoseOrderWouldBeReversed(String call) {
+    try (Engine engine = new Engine(directory, 1)) {
+      assertThatThrownBy(() -> EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
+          .hasMessageContaining("Use list()");
     }
   }
 
