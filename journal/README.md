@@ -127,4 +127,5 @@ Each entry records one design decision or check, with its options, measurements 
 | [design-review](design-review.md) | A Spark overwrite that read its own table lost rows by default. The connector now finds that scan in the plan. Searching for equal names found six copies of logic that repeated lines did not show. |
 | [unsafe-defaults](unsafe-defaults.md) | Two documented defaults lost rows, and are now refused: a Parquet file without bytes, and a batch staged in two calls. |
 | [trino-and-bad-input-check](trino-and-bad-input-check.md) | Trino 434 and 476 shared tables without a wrong row. An unquoted `delete --where id>5` removed 99 of 100 rows, and is now refused. |
+| [speed-change-check](speed-change-check.md) | The speed changes gave no wrong row. One run of a `RANGE` frame did, because DuckDB reads uninitialized memory. |
 | [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |
