@@ -13,7 +13,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from pyiceberg.table import StaticTable
+from trino.exceptions import TrinoQueryError
 
+from local_cluster import wait_until
 from trino_server import start_trino
 
 WARM_UP_COUNT = 15
@@ -78,6 +80,16 @@ def time_trino(tables: list[Path], directory: Path) -> None:
             sql = f"SELECT * FROM lake.s.t{tables.index(table)} WHERE {condition}"
             return [row[0] for row in trino.run_sql(sql)]
 
+        def has_announced_catalog() -> bool:
+            try:
+                trino.run_sql("SELECT * FROM lake.s.t0 LIMIT 1")
+            except TrinoQueryError as error:
+                if error.error_name != "NO_NODES_AVAILABLE":
+                    raise
+                return False
+            return True
+
+        wait_until(has_announced_catalog)
         time_reads("Trino", tables, read_ids)
 
 
