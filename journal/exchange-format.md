@@ -46,7 +46,22 @@ consumers took 111 against 91.
 
 **Distance from the limit.** Three passes over a decoded row at about 10 GB/s would take 30 ns for the events (calculated), and zstd about 60 ns
 on their one high-cardinality string. The encoder takes 130 to 240. No Java method has more than 6% of the profile. Scattering rows into a buffer for each
-partition as they arrive would remove the remaining gather, and passing ENUM codes would spare a cast and a hash lookup; neither was built.
+partition as they arrive would remove the remaining gather; it was not built.
+
+## A cheaper writer
+
+These changes keep the encoding. Together they took the producers of `lineitem` from 24 to 13 s of slot time.
+
+| Change | Measurement |
+|---|---|
+| Numbers are buffered in 4 bytes while they fit, and packed two or four at a time | `bin/benchmark exchange`, three concurrent pairs, loaded: 7 to 18% less with 64 partitions, and 0 to 15% with 4,800. That includes the smaller zstd table below |
+| A scan's ENUM codes go straight to the block's dictionary | Adding strings to dictionaries went from 3.3% of the profile to under 1%, and DuckDB's cast is gone |
+| Within one machine, strings are compressed only if they shrink to a quarter | 1,057 MB in place of 617. 36 CPU s against 38 for 365 partitions, and 37 against 43 for the sorted write, in separate series |
+
+The last gain is less than zstd's 5.6 CPU s would suggest, because more bytes are copied. It is worth nothing on a network, where it is off.
+
+No cheaper zstd setting paid. For 14 kB of comments, level 1 took 175 ns and gave 8.1 bytes a row; level -5 took 126 ns and gave 13.2. LZ4 was twice as fast as level 1, and gave 12.8.
+A hash table of 4,096 entries saved 4% of the time at the same size. It then made exchanged events 4% larger, and "Use zstd's default parameters for exchanged strings" removed it.
 
 ## Scale
 
