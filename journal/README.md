@@ -14,7 +14,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [cleanup](cleanup.md) | A job's files are deleted on proof that it has ended, never by age. Cleaning up 250,000 batches took 1 to 6 s on a simulated store. |
 | [stages-and-generations](stages-and-generations.md) | Each stage has a random generation, and each record a version and a checksum, so a job can restart under its id. |
 | [rebase](rebase.md) | After a race, a correction compares the head's files with a list in its plan. Sequence numbers miss a rollback. |
-| [corrections](corrections.md) | A correction first finds the affected files, then rewrites only those. Upserts were 4.5 to 7 times as fast as Comet, and compaction 1.8 times. |
+| [corrections](corrections.md) | A correction first finds the affected files, then rewrites only those. A compaction copies the pages that need no new dictionary. |
 | [table-damage](table-damage.md) | Checksums and pointer records stop a damaged table from publishing twice or losing files. The model corrected three rules. |
 | [catalog-outputs](catalog-outputs.md) | Another catalog's commit is the version pointer, because a mirrored commit could lag or fail. |
 | [rest-catalog](rest-catalog.md) | Requests share only a pointer read that has not started, so 1,000 polling dashboards never saw an old version. |
@@ -59,7 +59,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [plain-pages](plain-pages.md) | zstd takes at least 16 ns for a PLAIN number. Sorted dictionaries and sampled efforts recover half of what the default encodings cost. |
 | [join-output-order](join-output-order.md) | Sorting a join's larger side by the key makes its output a third of the size. |
 | [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |
-| [file-layout](file-layout.md) | Exchanges by partition and by sampled sort ranges; file sizes; page indexes and Bloom filters |
+| [file-layout](file-layout.md) | Exchanges by partition and by sampled sort ranges; a sort on the heap; file sizes; page indexes and Bloom filters |
 
 ## Cluster
 

@@ -55,7 +55,7 @@ These changes keep the encoding. Together they took the producers of `lineitem` 
 | Change | Measurement |
 |---|---|
 | Numbers are buffered in 4 bytes while they fit, and packed two or four at a time | `bin/benchmark exchange`, three concurrent pairs, loaded: 7 to 18% less with 64 partitions, and 0 to 15% with 4,800. That includes the smaller zstd table below |
-| A scan's ENUM codes go straight to the block's dictionary | Adding strings to dictionaries went from 3.3% of the profile to under 1%, and DuckDB's cast is gone |
+| A scan's ENUM codes go straight to the block's dictionary | Adding strings to dictionaries went from 3.3% of the profile to 1.5%, and DuckDB's cast is gone |
 | Within one machine, strings are compressed only if they shrink to a quarter | 1,057 MB in place of 617. 36 CPU s against 38 for 365 partitions, and 37 against 43 for the sorted write, in separate series |
 
 The last gain is less than zstd's 5.6 CPU s would suggest, because more bytes are copied. It is worth nothing on a network, where it is off.

@@ -63,9 +63,9 @@ The same command on an otherwise idle machine, whose speed still varied by 15%. 
 | 2,526 partitions | 11.1 to 11.2, 26.9 to 28.7 | 6.8, out of memory | 7.9, 22.7 | |
 | Sorted | 9.3 to 10.8, 15.3 to 16.1 | 6.0, 11.7 | 6.1, out of memory | 7.2, 13.4 |
 
-Alone in new processes, the 2,526 partitions took 8.9 to 9.1 s, against 22.8 and 25.8 before Comet ran out of memory. [Performance](../docs/performance.md#corrections-and-table-growth) has the sorted write alone.
+Alone in new processes, the 2,526 partitions took 8.9 to 9.1 s, against 22.8 and 25.8 before Comet ran out of memory. The sorted write alone gave 2.15x in two runs before series C, and 1.72x (7.2 against 12.3 s) after series D.
 
-The sorted write stays near 2x, and no write reaches 3x. Its profile is flat again: zstd 18%, DuckDB 11%, the kernel 8%, and no Java method above 3%. A quarter of its last
+So the sorted write misses 2x in three series of four, and no write reaches 3x. The sorted write's profile is flat again: zstd 18%, DuckDB 11%, the kernel 8%, and no Java method above 3%. A quarter of its last
 stage is idle, since it has two rounds; more would make its files smaller than Comet's. Above about 512 ranges of 150,000 such rows, ranges exceed the
 heap's share and DuckDB sorts them, so a job of terabytes gains only the other changes.
 
