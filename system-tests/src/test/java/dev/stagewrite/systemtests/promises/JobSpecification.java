@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job of the load: its SQL, and the same query in Java as the independent source of expected
@@ -18,6 +19,10 @@ import java.util.stream.Stream;
  *     the partition of a partial overwrite and the rows of a delete
  */
 record JobSpecification(String jobId, WriteMode mode, int factor, Query query, Dataset dataset) {
+  /** Matches the stages of a deduplication that exchanges only keys and row positions. */
+  private static final String KEY_EXCHANGE_PATTERN =
+      "scan events by fixed splits[^|]*[|][^|]*window[^|]*[|] scan events by fixed splits[^|]*(anti|semi) join";
+
   /** The queries, one for each way in which the planner divides a job. */
   enum Query {
     PROJECTION("scan events", "region, id AS item, id * %d AS amount, payload AS note", ""),
@@ -30,11 +35,22 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
         "max(region) AS region, count(*) AS item, sum(id * %d)::BIGINT AS amount, min(payload) AS note",
         "GROUP BY shipment"),
     LATEST_ROWS(
-        "scan events(, window)? [|] window[^|]*",
+        "(scan events(, window)? [|] window[^|]*|" + KEY_EXCHANGE_PATTERN + ")",
         "region, id AS item, id * %d AS amount, payload AS note",
         "QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY id DESC) = 1"),
     TIED_RANKS("shipment"),
-    RANDOM_RANKS("floor(random() * 1000)");
+    RANDOM_RANKS("floor(random() * 1000)"),
+
+    /** Equals the projection only if exactly one of each shipment's tied rows is kept. */
+    TIED_DEDUPLICATION(
+        KEY_EXCHANGE_PATTERN + "( [|] scan events)?( [|]|,) inner join",
+        """
+        (WITH kept AS (FROM events QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY region) = 1)
+        SELECT a.id, a.region, if(a.id = b.id, b.payload, a.payload) AS payload
+        FROM events a JOIN kept b USING (shipment)) AS events
+        """,
+        "region, id AS item, id * %d AS amount, payload AS note",
+        "");
 
     /** Matches the stages that {@code run --dry-run} must report. */
     final String stagesPattern;
@@ -81,13 +97,14 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
     String sql =
         String.format(
             Locale.ROOT,
-            "SELECT '%s' AS job, %s FROM %s WHERE id >= %d AND id %% 7 <> %d%s %s",
+            "SELECT '%s' AS job, %s FROM %s WHERE id >= %d AND id %% 7 <> %d%s%s %s",
             jobId,
             String.format(Locale.ROOT, query.columnsFormat, factor),
             query.source,
             getMinimumId(),
             factor % 7,
             hasOneRegion() ? " AND events.region = " + getRegion() : "",
+            isForSpark() ? "" : " AND hour(to_timestamp(id * 86400)) = " + getOffsetHours(),
             query.lastClause);
     // The key of an upsert is the region.
     return mode == WriteMode.UPSERT
@@ -127,7 +144,25 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
   }
 
   private boolean hasCheck() {
-    return hasQuery() && factor % 5 == 0 && !jobId.startsWith(SparkClient.JOB_ID_PREFIX);
+    return hasQuery() && factor % 5 == 0 && !isForSpark();
+  }
+
+  private boolean isForSpark() {
+    return jobId.startsWith(SparkClient.JOB_ID_PREFIX);
+  }
+
+  /** The query selects no row in an engine that has kept an earlier job's time zone. */
+  String formatTimeZone() {
+    return getOffsetHours() == 0 ? "UTC" : "Etc/GMT-" + getOffsetHours();
+  }
+
+  private int getOffsetHours() {
+    return factor % 13 / 4;
+  }
+
+  /** Returns 0, which partitions every join, or null for the default. */
+  @Nullable Long getBroadcastLimitBytes() {
+    return factor % 4 < 2 ? 0L : null;
   }
 
   private boolean hasQuery() {
@@ -175,7 +210,7 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
 
   private Stream<OutputRow> computeOutput(Stream<InputRow> rows) {
     return switch (query) {
-      case PROJECTION, TIED_RANKS, RANDOM_RANKS -> rows.map(this::projectRow);
+      case PROJECTION, TIED_RANKS, RANDOM_RANKS, TIED_DEDUPLICATION -> rows.map(this::projectRow);
       case ID_TOTALS ->
           groupRows(rows, InputRow::id)
               .map(

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
- * writers share one table, and a third has its own. Three more, which are optional, run jobs of the
+ * writers share one table, and a third has its own. Four more, which are optional, run jobs of the
  * other datasets. With {@code STAGEWRITE_CATALOGS}, two more share a table in {@code
  * iceberg://lake/billing}. With {@code -Dstagewrite.spark-class-path}, the Spark connector races
  * the third.
@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class LoadDriver implements AutoCloseable {
   /** The part of a table's name that says that it is in a REST catalog. */
   static final String REST_TABLE_NAME = "rest";
+
+  /** The part of a table's name that says that it has a sort order. */
+  static final String SORTED_TABLE_NAME = "sorted";
 
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
   private static final List<WriteMode> MODES =
@@ -97,7 +100,7 @@ public final class LoadDriver implements AutoCloseable {
             .build();
     List<String> names = new ArrayList<>(List.of("shared", "single"));
     if (hasLargeJobs) {
-      names.addAll(List.of("large", "wide", "exchange"));
+      names.addAll(List.of("large", "wide", "exchange", SORTED_TABLE_NAME));
     }
     if (variables.containsKey(Catalogs.FILE_VARIABLE)) {
       names.add(REST_TABLE_NAME);
@@ -115,7 +118,7 @@ public final class LoadDriver implements AutoCloseable {
                   switch (name) {
                     case "large" -> Dataset.LARGE;
                     case "wide" -> Dataset.WIDE;
-                    case "exchange" -> Dataset.EXCHANGE;
+                    case "exchange", SORTED_TABLE_NAME -> Dataset.EXCHANGE;
                     default -> Dataset.SMALL;
                   }),
               coordinator,

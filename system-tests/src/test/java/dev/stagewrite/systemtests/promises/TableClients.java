@@ -105,7 +105,7 @@ final class TableClients {
                   .map(StageSummary::description)
                   .collect(Collectors.joining(" | ")))
           .as("the stages of query %s on dataset %s", query, getDataset())
-          .matches(query.stagesPattern + "( [|] write the rows [^|]*)?");
+          .matches(query.stagesPattern + "( [|] (sort and )?write the rows[^|]*)?");
     }
     completeJob(specifyFirstJob(Query.PROJECTION), true);
     if (table.isInCatalog()) {
@@ -316,6 +316,9 @@ final class TableClients {
             job.toSql(),
             Map.of("events", input.getPrefixes(job.jobId())))
         .withPartitionBy(List.of("region"))
+        .withSortBy(getName().contains(LoadDriver.SORTED_TABLE_NAME) ? "note, amount DESC" : null)
+        .withTimeZone(job.formatTimeZone())
+        .withBroadcastLimitBytes(job.getBroadcastLimitBytes())
         .withChecks(job.formatChecks())
         .withBatchSizeBytes(job.getBatchSizeBytes());
   }
