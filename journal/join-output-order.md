@@ -34,3 +34,5 @@ query with `ORDER BY` are left alone.
 | Comet | 915 | 159 |
 
 The second key costs 5 ns for a row. Keys cut to 4 bytes would save 22 ns, but need an expression for each type.
+
+On an 8-core VM the query went from 0.81x Comet in one run to 1.53x at `286de92a`: 18.9 s (18.8 to 19.4) against 28.9 s (26.9 to 29.1).

@@ -76,4 +76,17 @@ Half of the regression remains: four columns of nearly distinct numbers and one 
 Three alternating invocations of the whole job on an otherwise idle 8-core VM gave medians of 6.99, 7.67 and 7.00 s for 0.1.0; 9.74, 9.00 and 6.44 s before; and
 8.65, 9.05 and 8.82 s after. That host's speed changed by half within minutes, which is the likely cause of the 6.44.
 
+The side-by-side comparison at `378ff130` gave the same 23%: 9.0 CPU s (7.7 to 10.8) against 7.3 (6.4 to 7.7).
+
+The `output` suite has a target of 2x Comet for each query, with no larger output. Two series of three runs on that VM;
+[Performance](../docs/performance.md#large-outputs) has the times of the second. All outputs are smaller than Comet's.
+
+| Query | `286de92a` | `5d02263d` | Status | The worker's profile |
+|---|---|---|---|---|
+| `invoice_lines` | 1.82x | 1.86x | Missed | Decompression 27%, compression 20%, Java 28%, DuckDB 13% |
+| `nested_lines` | 1.99x | 1.74x | Missed | DuckDB 39%, Java 26%, compression 22% |
+| `joined_lines` | 3.17x | 2.76x | Met | DuckDB 43%, Java 23%, zstd 17% |
+
+A lead for nested rows: DuckDB builds a list of key-value structs in 169 ms where the equal map takes 250, and the encoder could read either.
+
 pyarrow and Polars read six results of 0.8 to 5 million rows with equal values, and fastparquet the five flat ones.
