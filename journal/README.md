@@ -96,6 +96,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [store-uploads](store-uploads.md) | Sockets are read straight into chunks, which helped to lower large uploads from 6.4 to 4.4 CPU s/GB. The target was 1.6. |
 | [store-direct-io](store-direct-io.md) | Direct I/O for data files lowered uploads from 4.0 to 2.8 CPU s/GB by itself. |
 | [store-scaling](store-scaling.md) | Responses tell clients which node holds a key. Ten times the nodes gave 7.3 to 9.3 times the throughput. |
+| [store-load](store-load.md) | Sending large files to the least busy store nodes gained nothing on 16 nodes, and was removed. |
 | [store-damage](store-damage.md) | Snapshot checksums and a store id keep one damaged or foreign directory from replacing intact replicas. |
 
 ## Measurements

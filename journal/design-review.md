@@ -71,6 +71,7 @@ About 80 queries were aimed at the new plans, and all matched plain DuckDB. Some
 | A retry in several passes repeats the scan beside a `BY_SPLIT` source | A batch with a split has one pass |
 | A compaction that copies every column leaves the scan function none | The file id and the partition remain. This is now a test |
 | An earlier build ignores `order` or `splitId`, and writes unsorted or wrong rows | Records are decoded strictly (rule 17) |
+| The guard that mirrors a `RANGE` frame reverses an order-sensitive aggregate | Of 196 window calls, drawn from DuckDB's aggregates, only ties in `mode` and the `arg_min` and `arg_max` family and one last digit differed |
 | A fetch that is kept for a retry is never deleted | It expires, or ends with its job's runner |
 
 ### Timestamps without a logical type
