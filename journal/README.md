@@ -67,7 +67,7 @@ Each entry records one design decision or check, with its options, measurements 
 |---|---|
 | [scheduling](scheduling.md) | Each worker has a WebSocket to every coordinator, and prefetches batches according to the measured latency. |
 | [sharing](sharing.md) | Jobs get max-min fair shares of slots, with preemption after 10 s, so an endless job cannot block the others. |
-| [fixed-cost](fixed-cost.md) | Assignments carry the records that the coordinator has just written. A job still costs about 135 ms, and a further stage about 40 ms. |
+| [fixed-cost](fixed-cost.md) | Assignments carry the records that the coordinator has just written. Keeping engines between jobs saves CPU time, but a job and a further stage still miss their 100 and 30 ms. |
 | [speculation](speculation.md) | Stragglers are judged by their time per byte within a stage. In simulation, duplicates on a saturated store fell from 7.7% to 0. |
 | [coordinator-failover](coordinator-failover.md) | A standby takes over after ten reads of an unchanged lease, which needs no synchronized clock. |
 | [engine-processes](engine-processes.md) | SQL runs in child processes, so a crash of DuckDB ends no node. The cost was within the noise. |
@@ -79,7 +79,7 @@ Each entry records one design decision or check, with its options, measurements 
 
 | Entry | Decision and result |
 |---|---|
-| [start-up](start-up.md) | The launcher caches the native libraries and a static class data archive. A dynamic archive crashed the JDK. |
+| [start-up](start-up.md) | The launcher caches the native libraries and a static class data archive. A dynamic archive crashed the JDK. Sample jobs cut a first job from 3.9 to 2.8 s. |
 | [s3-client](s3-client.md) | Requests to the bundled store bypass the SDK's pipeline, which saves two thirds of a cold request's CPU time. |
 | [spark-connector](spark-connector.md) | The connector turns on shuffle checksums and detects recomputed shuffles, because Spark's defaults published wrong rows. |
 | [python-client](python-client.md) | Airflow's retries keep their job id. A cleared task publishes again, unless that would append rows twice. |

@@ -78,3 +78,15 @@ A limit of 512 (`a7517cf`) was too low: it is about what this store needs to sta
 `--batches 90000 --workers 600` on 12 cores, three alternating runs took 21.0 to 21.2 s at 512, and 17.8 to 18.6 s at 1,024 with a
 larger minimum window, with commits of 93 to 99 ms in both. The code before these changes took 20.5 s. At 1,024 on the loaded machine,
 the commit took 111, 94 and 123 ms at 250,000 batches, and 124 ms in one run of 2.5 million batches and 6,000 slots, in 136 MB of heap.
+
+## Recovery against release 0.1.0
+
+Loaded runs suggested that both successor steps had slowed. On an otherwise idle machine of 8 cores, only the commit has, in a warm JVM.
+
+| Step, s; a JVM's first run first | 0.1.0 | `af036309` |
+|---|---|---|
+| A successor recovers a half-finished job | 0.44; 0.30 | 0.98; 0.31; 0.32 |
+| A successor commits a fully staged job | 0.35; 0.30 | 1.12; 0.84; 0.99 |
+
+A successor now verifies each adopted manifest (rule 24), and checks its 250,000 files against a listing, because a range record may be days old.
+That is 1,600 more requests and a pass over the manifests. It stays: without it, a commit could publish a missing file.

@@ -28,3 +28,18 @@ The largest remaining cost was Iceberg's decoding of manifest statistics, once f
 also records the bounds of integer columns, and half as many threads decode as there are cores, which leaves room for the JIT compiler.
 The two changes were timed only together, on an idle 8-core VM. The first plan of `undelivered_shipments` in a JVM fell from 12.0 to 6.4 s.
 Later plans of all 13 queries take 0.8 to 3.9 s, against 0.8 to 4.0 s.
+
+## The first plan of a JVM, again
+
+In a trace of 7.4 s, the manifests took 1.2 s without statistics and 2.2 s with them, simulating seven batch sizes 1.4 s, the key ranges 1.0 s, and
+summing and combining batches 0.6 s. The machine's speed varied by a third between these runs, which did not alternate.
+
+| `undelivered_shipments` | First plan, s | Second plan, s |
+|---|---|---|
+| Before, with Flight Recorder on | 7.2 | 5.2 |
+| Loops in place of a stream for each file and batch | 7.6 | 4.2 |
+| The same, decoding on every core (not kept) | 7.3 | 4.2 |
+| The loops, and the batch sizes simulated in parallel | 6.2, 8.5, 8.0 | 3.2, 4.6, 4.4 |
+
+The limit of 5 s is still missed for a first plan. About half of it is Iceberg's reader, which builds and copies three maps for each file. Reading only
+the filter's bounds would need a manifest decoder of our own, where a defect loses rows. It was not built.

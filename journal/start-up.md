@@ -85,3 +85,33 @@ The last row is faster than the third in each series. The warm-up alone is withi
 1 to 4 s longer than the fourth.
 
 The cache's key held inode numbers, which an image does not keep. It now holds sizes and times, so `--prepare` can run at build time.
+
+## Sample jobs on a new node
+
+One planned query loads classes, but compiles nothing. `WarmUp` plans 24 sample jobs in a coordinator's child, and runs 12 in a worker's, on
+generated files. It pauses on a busy machine and ends at the first real work, so a replacement worker loses little to it.
+
+TPC-H q5 at scale factor 10 as the first job after `cluster start`, on 8 cores. The rows of each pair alternate; the machine was slower for the second pair.
+
+| | First job, s | Of which planning, ms |
+|---|---|---|
+| No sample jobs, 10 s of idle time | 4.09, 3.41, 3.92 | 873, 679, 789 |
+| **Sample jobs** | 2.61, 2.93, 2.82 | 386, 519, 441 |
+| Sample jobs, no added idle time, JDK 17 | 4.60, 4.53, 4.58 | 878, 835, 870 |
+| The same on JDK 25 with its AOT cache | 4.66, 4.01, 4.05 | 731, 739, 697 |
+
+The first version gained nothing (4.5 to 5.2 s against 4.5 to 5.1): any message ended the worker's samples, and one arrives at its start. That also
+shows that the planner's samples alone gain little. The samples' profiles did not slow a warm `joined_lines`: 23.4 and 23.7 CPU s against 24.7 and 22.7, on a loaded machine.
+The S3 client stays cold, about 100 ms in each child, because a worker knows no location that it may read before its first job.
+
+## `run` without a cluster
+
+Stage graphs made a cold in-process job 20% slower than in 0.1.0. The first engine takes 180 ms where later ones take 25, because DuckDB's driver
+initializes Flight Recorder, and the planner's list of aggregate functions takes 40 ms. `-XX:-FlightRecorder` does not prevent the former.
+`Preloader` now does both, and builds the records' codecs, while the main thread parses the arguments.
+
+| 25 rows, 11 alternating runs | Median (range), ms |
+|---|---|
+| 0.1.0 | 1,145 (887 to 1,294) |
+| `e1603105` | 1,447 (1,220 to 1,636) |
+| With the preloading | 1,022 (943 to 1,120) |
