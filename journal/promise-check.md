@@ -276,6 +276,63 @@ Twenty jobs that the release had left open, five queries at four points each, fi
 Its README commands, `parallel-shell.sh` and Java example work, the last also without recompiling. In the JSON of the table and `job` commands,
 only the `--dry-run` fields that the changelog lists are gone. Its Spark connector and reader examples were not run.
 
+## After the speed changes
+
+The load gained:
+
+- A deduplication with ties, whose result is joined to its input. It equals the projection only if exactly one row of each key is kept. A dry run
+  confirms on every dataset that it exchanges only keys and positions.
+- A sorted table whose exchange objects exceed 256 KiB. Its rows are checked, but not their order.
+- One of four time zones for each job, and a filter that selects no row in another, because workers now keep their engines.
+- `--broadcast-limit 0` for half of the jobs, so that a join's loss can need a chain of recomputations.
+
+The expected stages of the older deduplication now also allow a key exchange, which the planner chooses for wide rows. No other check was relaxed.
+In a run on one machine, temporary logging showed that 22 of 30 compaction scans copied pages.
+
+Ten machines ran three stores, two coordinators and four workers of 2 cores each, through `bin/stagewrite`, without TLS or Spark. The driver's
+machine had 8 cores, and also ran Iceberg's REST server over a JDBC catalog in H2. The stores injected stale listings, empty pages and lost responses.
+
+| Commit | Faults | Seconds | Jobs (committed) | Whole-table reads | Zombie writes | Result |
+|---|---|---|---|---|---|---|
+| 378ff130 | The 44 below | 620 | 407 (314) | 5,580 | 505 | No violation |
+| 378ff130 | 32 workers killed with their disks | 220 | 234 (182) | 3,424 | 302 | No violation |
+
+The driver aborted the other jobs: at random, or after a conflict or a check that was meant to fail. It printed only 9 and 0 zombie writes, because it
+counts when a job ends. The table's counts come from requesting each committed job's progress 3 s later.
+
+The second run closed a gap in the first, in which six of the seven workers that should have died during an exchange held no exchange object over
+256 KiB. An earlier partition had made workers use the store for 5 minutes. In the second, 24 of the 32 held such objects, and 87 attempts found
+their input lost. Its longest time between two commits was 12.4 s.
+
+The next table gives that time for the first run, in seconds. Before any fault it reached 10.6 s, so smaller figures mean little. Pauses, full disks
+and cuts lasted 6 to 12 s, and clocks moved 5 hours ahead and then behind. Cuts were blackhole routes, on which a new connection fails at once.
+
+| Fault | Worker | Active coordinator | Store |
+|---|---|---|---|
+| Killed | 3.3 | 6.7 | 4.6 |
+| Paused | 2.4 | 7.9 | 13.2 |
+| Isolated | 2.4 | 7.2, 3.6 | 8.0 |
+| Empty disk | 2.9 to 6.2 in six faults; all workers: 12.1 | Keeps no data | 7.2 |
+| Old disk | 3.3 | Keeps no data | 2.3 |
+| Full disk | 9.2 | 6.8 | 4.6 |
+| Clock | 7.4 | 2.4 | 11.3 |
+| Power loss of one; of all | 2.5; 8.8 | Not run; 8.2 | 13.0; 31.1 |
+| Cut off from workers | 4.4 | 6.2 | See the next row |
+| Cut off from stores | 6.5; all workers: 7.7 | 2.4 | 4.4, from one |
+| Cut off from coordinators | 4.2 | 2.5 | See the previous row |
+| Cut off from the driver and the REST server | 8.0, all workers | 6.8 | 5.6 |
+
+Killing the REST server stopped its table for 9.7 s, and pausing it for 10.7 s; the longest times on all tables together were 4.5 and 3.7 s. After the
+power loss of all stores, their replicas caught up in 14 to 19 s, and the next commit came 7 s later. Single tables waited longer, across
+several faults: up to 117 s, and 244 s for the table of 1,103 batches, two of whose jobs were not published in that time.
+
+The logs showed two things that broke no promise and were not changed:
+
+- Workers logged 145,000 timeouts of store reads in the first run, also before any fault. In a sample of 76,000, 94% read the second stage of seven
+  jobs with `--batch-size 0`. A window's objects of up to 256 KiB have no cached copy below 256 producers, so each consumer sends the store one
+  request for each producer. That is the likely cause of the stalls without a fault; it was not tested.
+- Stores logged "cannot repair body ... is already stored" 51 times, never twice for one body on a node.
+
 ## Open
 
 - Ratis could still hang after a full disk. That has since been fixed; see [ratis-contract-check.md](ratis-contract-check.md).
