@@ -104,8 +104,8 @@ Each entry records one design decision or check, with its options, measurements 
 | Entry | Decision and result |
 |---|---|
 | [baseline](baseline.md) | The first cluster ran the reference job in 9.1 to 9.9 s on 8 cores. |
-| [peer-tuning](peer-tuning.md) | Of the settings tried for Spark and Comet, only a smaller dictionary limit gained more than the noise. |
-| [suite-results](suite-results.md) | TPC-H ran at 2.16x Comet on one worker and 1.97x on four. The reference job took 46% longer than in the previous release. |
+| [peer-tuning](peer-tuning.md) | Opt-in settings made single Comet queries three times as fast or more. Trino is the faster peer in 14 TPC-H queries and 3 nightly ones. |
+| [suite-results](suite-results.md) | Against the faster peer, the nightly suite meets its target at 2.29x, and TPC-H misses it at 1.70x. The reference job takes 16% longer than in the previous release. |
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
 | [first-scorecard](first-scorecard.md) | Every figure and target of release 0.1.0. |
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |

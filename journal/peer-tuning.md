@@ -43,3 +43,54 @@ separate machines.
 
 S3A 3.4.2 needs the AWS SDK's Apache 4 client, and Iceberg 1.12 the Apache 5 client. Neither release of `iceberg-aws-bundle` has both, so
 the peer adds `apache-client` at the bundle's SDK version.
+
+## The suites
+
+[Variants](../benchmarks/src/main/resources/peers/variants.properties) of Comet's session settings ran once or twice each at scale 1, in three
+concurrent benchmarks on disjoint cores. Differences under 15% are noise, so some
+[choices](../benchmarks/src/main/resources/peers/fastest-variants.properties) are arbitrary. Only some combinations were tried.
+
+| Variant | Seconds without and with it | Kept for |
+|---|---|---|
+| `native-json` | `temperature_alerts`: 32.6 at scale 0.4; 13.8 at scale 1 | That query |
+| `bloom-filters` | q17 3.7, 1.2; q7 4.7, 2.0; q9 4.2, 3.2; but q5 3.7, 7.8 and q8 2.4, 4.6 | Four queries |
+| `hash-joins`, which lifts the size limit of forced hash joins | q3 2.5, 1.8; `changes_since_yesterday` 20.0, 14.4; but `events_with_shipments` 38, 44, with 7.5 GB of output instead of 2.2 | Seven queries |
+| `broadcasts` | q19 1.2, 1.1; but q9 4.2, 5.9 | Five queries |
+| `large-batches` and `no-ansi` | `aggregate_unordered` 31.8, 27.1; `deduplicate_unordered` 83, 72 | All |
+| `p2` instead of `p8` | `deduplicate_unordered` 72, 56; `shipment_milestones` 37, 30; `deduplicate_events` fails | Most |
+| `p32` instead of `p2` | `partitions_2526` at scale 0.4: 34, 17 | That query |
+| `jvm-window` and `large-batches` | `upsert_with_union` at scale 0.4: 72, 58 | Deduplications |
+| `group-limit` | `latest_container_events` 45 or more, 35; but `upsert_with_union` at scale 0.4 72, 119 | The first |
+| `zstd-shuffle`, `row-filters`, `skip-partial`, `large-splits` | No gain; `row-filters` doubles q6 | None |
+
+In `shipment_milestones`, `max_by` of a string makes Comet fall back to Spark's sort aggregate. The query was not rewritten for it.
+
+### Trino
+
+Trino 476 passed the result check of all 35 queries at scale 0.01. It rounds averages and quotients of decimals to their scale, so its SQL uses doubles there.
+Its only tuning is eight writers from the start, and no statistics on write. One trial at scale 1 selected the queries of the final series:
+all of TPC-H, and the three nightly aggregates of one table. The others:
+
+| Query | Trino, s | Comet's fastest trial, s |
+|---|---|---|
+| `temperature_alerts` | 30.3 | 13.3 |
+| `priced_deliveries` | 19.1 | 10.1 |
+| `monthly_statements` | 12.7 | 6.9 |
+| `shipment_milestones` | 88.0 | 29.9 |
+| `carrier_on_time_rate` | 7.9 | 4.0 |
+| `undelivered_shipments` | 3.9 | 2.5 |
+| `events_with_shipments` | 108.8 | 25.2 |
+| `changes_since_yesterday` | Unknown: the trial reached its timeout first | 14.4 |
+| Both deduplications | `TopNRankingOperator` exceeds 40 GB, with spilling enabled | 130 for the upsert |
+
+These were first runs. The three aggregates were up to a third faster in the final series, so a warm Trino may equal Comet in `undelivered_shipments`.
+
+### Why Comet's process ended
+
+The logs of the first failures were lost, and none recurred with one benchmark on a machine of 125 GB. Three causes were found:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Disk, the likely cause in the nightly suite | `System.gc()` did not release a write's shuffle files until after the next write: 13 GB at scale 0.4. Two such benchmarks, each with three store nodes, had shared 74 GB | The peer deletes them after its clock stops |
+| Process memory, the likely cause in `partitions_2526` | 26 GB resident with 10 GB off heap; the failures were on a machine of 32 GB | `p32`, so a task has fewer open files |
+| The native sort's memory | `Additional allocation failed for ExternalSorterMerge`, with `p2` or `group-limit` | The two nightly deduplications use `p8` |
