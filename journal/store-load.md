@@ -18,7 +18,9 @@ Seconds on 16 workers and 16 store nodes, alternating; all checksums were equal:
 | A copy of 20 GB | 43.5, 40.4, 35.6 | 44.1, 35.4, 37.0 |
 
 It gained nothing there, so the next commit removed it. A series on the 32 nodes that had shown the problem was invalid, because workers restarted during it.
+On 64 workers and 64 store nodes, the reference job took 18.8, 16.0 and 14.7 s with equal shares, and then 14.1 and 14.6 s with this design. Those runs did not
+alternate, and the first series was still warming up.
 
 The likely reason is that each slot uploads only two or three files in such a stage. The end of the stage is then the duration of one upload, wherever it goes.
 Uploading a file while it is encoded would shorten that, but the bundled store copies the parts of a multipart upload when it completes. At 40 TB these
-seconds are under 1% of a stage.
+seconds would be about 1% of a stage (extrapolated).
