@@ -108,6 +108,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [suite-results](suite-results.md) | Against the faster peer, the nightly suite meets its target at 2.29x, and TPC-H misses it at 1.70x. The reference job takes 16% longer than in the previous release. |
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
 | [first-scorecard](first-scorecard.md) | Every figure and target of release 0.1.0. |
+| [cluster-results](cluster-results.md) | On 16 machines the suites ran at 2.3x Comet. A worker's throughput fell to 66 to 80% on 64. |
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
 | [exchange-requests](exchange-requests.md) | A consumer sends one request for each worker, and reads replicated objects from their producers' disks. |
 | [exchange-recovery](exchange-recovery.md) | The coordinator recomputes a lost worker's data at once and announces the replacements; consumers keep what they fetched. |

@@ -33,13 +33,32 @@ One of 600 machines was lost before the measured run. A first run, of 4,800 by 4
 | before 375 | Another worker machine failed, unplanned |
 | 917 | Committed |
 
+Its exchanges were 6,872 by 6,188, 6,188 by 6,483 and 6,483 by 127, of about 17 GB each. Fetching 80 million ranges of under 1 KB took 97 to 100% of the two wide stages.
+While the input was written, an overloaded store node logged bodies that it could not yet repair. Every file was read afterwards.
+
+## 600 workers with 152 GB of input
+
+This run followed [exchange-requests](exchange-requests.md) and [exchange-recovery](exchange-recovery.md), with `--batch-size 30MB`. The input and the output
+take about two thirds of the 62 store nodes' disks; the workers' disks stay nearly empty.
+
+| Second | Event |
+|---|---|
+| 47 | After the first scan, the standby again took the lease from a live coordinator, whose store requests had timed out |
+| about 110 | The key exchange, 9 GB from 9,600 producers, was read in 41 s |
+| about 180 | The second scan had written 187 GB in 68 s |
+| 247 to 251 | The script killed 60 workers, a store node and the active coordinator, as the 6,277 join batches ended. All restarted empty |
+| 255 | The job ran again |
+| 410 | 760 of the last stage's 768 batches were staged |
+
+The machines' time allowance ended before the next reading, so neither the commit nor the checksum was seen. The failures came late because their trigger had a wrong
+path. The expected result is 921,600,000 rows.
+
 ## Open
 
-[exchange-requests](exchange-requests.md) and [exchange-recovery](exchange-recovery.md) address the request count and the slow recovery.
-
-- After the failover, the profile counted the 222 s before it as planning.
-- The rows were narrow and the disks nearly empty. No run without faults was completed, so their cost is unknown.
-- While the input was written, an overloaded store node logged bodies that it could not yet repair. Every file was read afterwards.
+- The current exchange code has no checked result on more than 64 workers, and none with failures on more than 16.
+- Fetching took 73 to 87% of the batches' time in the three wide stages.
+- An overloaded store causes needless failovers, after which the profile lacks the earlier stages.
+- No run on 600 workers was completed without faults, so their cost there is unknown.
 
 ## The nightly suite on 16 workers
 
