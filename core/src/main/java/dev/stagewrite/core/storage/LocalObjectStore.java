@@ -14,6 +14,7 @@ import java.nio.file.AccessMode;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -333,6 +334,9 @@ public final class LocalObjectStore implements ObjectStore {
         .orElse(Map.of())
         .forEach(
             (path, attributes) -> {
+              if (depth == Depth.DESCENDANTS) {
+                checkDecodable(path);
+              }
               if (attributes.isDirectory() && depth == Depth.DESCENDANTS) {
                 entries.putAll(findEntries(Location.of(path), depth));
               } else if (!path.endsWith(LOCK_NAME)) {
@@ -340,6 +344,25 @@ public final class LocalObjectStore implements ObjectStore {
               }
             });
     return entries;
+  }
+
+  /** The location of such a path names no file, so a listing would take the file for deleted. */
+  private static void checkDecodable(Path path) {
+    String name = String.valueOf(path.getFileName());
+    try {
+      if (path.endsWith(name)) {
+        return;
+      }
+    } catch (InvalidPathException e) {
+      throw createUndecodableException(path);
+    }
+    throw createUndecodableException(path);
+  }
+
+  private static StagewriteException createUndecodableException(Path path) {
+    return StagewriteException.ofInvalidInput(
+        "Cannot list %s: its name is not valid in the file name encoding %s. Rename it, or set LC_ALL to an installed locale with its encoding, such as C.UTF-8",
+        path, System.getProperty("sun.jnu.encoding"));
   }
 
   private static ObjectInfo describeFile(Path path) throws IOException {
