@@ -121,8 +121,17 @@ public record FieldNode(
     return elements;
   }
 
-  private void appendElements(String copyName, SqlType target, List<SchemaElement> elements) {
-    SchemaElement element = leaf == null ? new SchemaElement() : leaf.toElement(target);
+  /** {@code target} is null inside a variant, whose shredded values keep the types of the file. */
+  private void appendElements(
+      String copyName, @Nullable SqlType target, List<SchemaElement> elements) {
+    // Iceberg 1.9 writes a variant as a group without a logical type.
+    boolean isVariant =
+        kind == Kind.VARIANT
+            || (kind == Kind.STRUCT && target != null && target.getKind() == Kind.VARIANT);
+    SchemaElement element =
+        leaf == null
+            ? new SchemaElement()
+            : target == null ? leaf.annotations().deepCopy() : leaf.toElement(target);
     elements.add(
         element
             .setName(copyName)
@@ -139,12 +148,15 @@ public record FieldNode(
     } else if (leaf == null) {
       element
           .setNum_children(children.size())
-          .setLogicalType(kind == Kind.VARIANT ? LogicalType.VARIANT(new VariantType()) : null);
+          .setLogicalType(isVariant ? LogicalType.VARIANT(new VariantType()) : null);
     }
     for (int index = 0; index < children.size(); index++) {
       children
           .get(index)
-          .appendElements(getChildName(index), getChildTarget(index, target), elements);
+          .appendElements(
+              getChildName(index),
+              isVariant || target == null ? null : getChildTarget(index, target),
+              elements);
     }
   }
 
