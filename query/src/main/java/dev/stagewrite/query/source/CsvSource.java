@@ -147,10 +147,11 @@ public final class CsvSource implements InputSource {
     boolean namesResultColumns = resultNames.containsAll(names) && tableNames.containsAll(names);
     if (!table.hasCertainHeader() && !namesResultColumns && !usesColumnNames.getAsBoolean()) {
       throw StagewriteException.ofInvalidInput(
-          "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. Pass %s (or false), or use one of its column names in the query",
+          "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. %s %s (or false), or use one of its column names in the query",
           names,
           input.name(),
           input.files().get(0).location(),
+          table.hasSkippedRows() ? "Remove the title rows above it and pass" : "Pass",
           options.formatArgument("header=true"));
     }
   }

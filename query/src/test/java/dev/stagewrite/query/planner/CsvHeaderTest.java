@@ -57,6 +57,16 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
+  void refusesFirstRowWithOneWordAboveNumbers() {
+    for (String row : List.of("DE,pending,5", "Busan,on_request,7")) {
+      fixture.addCsvInput("ports", row + "\nFR,12,3\nPL,7,4\n");
+      assertAmbiguous("FROM ports", "[" + row.replace(",", ", ") + "]");
+    }
+    fixture.addCsvInput("ports", "DE,pending\nFR,12\nPL,7\n");
+    assertAmbiguous("FROM ports", "[DE, pending]");
+  }
+
+  @Test
   void refusesFilesThatStartWithTheSameDataRow() {
     fixture.addCsvInput("ports", ROWS, ROWS);
     assertAmbiguous("FROM ports", "[Rotterdam, Netherlands]");

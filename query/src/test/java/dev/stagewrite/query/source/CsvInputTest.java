@@ -58,7 +58,7 @@ class CsvInputTest extends InputTestBase {
     assertMaximum("1/13/2027 9:05|1/13/2027 10:00", "TIMESTAMP|2027-01-13 10:00:00");
     assertMaximum("1/13/27 12:05:01 AM|1/13/27 1:00 PM|1/13/27", "TIMESTAMP|2027-01-13 13:00:00");
     assertMaximum(
-        "2027-01-13 9:05 UTC|2027-01-13T10:00:00.9999999-0100",
+        "2027-01-13 9:05 UTC|2027-01-13T10:00:00.9999990-0100",
         "TIMESTAMP WITH TIME ZONE|2027-01-13 16:30:00.999999+05:30");
     assertMaximum("9-Mar-27|10-Apr-27", "DATE|2027-04-10");
     assertMaximum("9:05|10:00", "TIME|10:00:00");

@@ -3,7 +3,7 @@ package dev.stagewrite.query.source.csv;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType;
-import java.util.Locale;
+import java.math.BigDecimal;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -32,6 +32,8 @@ final class CsvColumn {
   private int scale;
   private int minimumQuotedScale = Integer.MAX_VALUE;
   private boolean isRespelled;
+  private boolean fitsDouble = true;
+  private @Nullable String submicrosecondText;
 
   /** In a column of text, how many more cells are amounts than are not. */
   private long amountSurplus;
@@ -43,18 +45,22 @@ final class CsvColumn {
   CsvColumn(String name, CsvOptions options) {
     this.name = name;
     this.options = options;
-    explicitType =
-        options.findValue("type." + name).map(type -> type.toUpperCase(Locale.ROOT)).orElse(null);
+    explicitType = options.findType(name).orElse(null);
+  }
+
+  String getName() {
+    return name;
   }
 
   void addFile(CsvFormatDetector detector, Object location) {
-    detector
-        .findAmbiguity(explicitType != null)
-        .ifPresent(reason -> ambiguity = "in " + location + ", " + reason);
+    // One such cell leaves the whole column without a format, so it is the one to report.
+    detector.findUnsupportedValue().ifPresent(text -> checkDeclaredType(text, null));
+    detector.findAmbiguity().ifPresent(reason -> ambiguity = "in " + location + ", " + reason);
   }
 
   /** Returns the text to cast, in case the column gets a type. */
   @Nullable String addCell(String text, CsvFormat.@Nullable Value value, boolean isQuoted) {
+    checkDeclaredType(text, value);
     if (value == null
         && explicitType == null
         && CsvFormatDetector.PLACEHOLDER_PATTERN.matcher(text).matches()) {
@@ -69,19 +75,41 @@ final class CsvColumn {
     }
     int pointIndex = (value.text() + ".").indexOf('.');
     int valueScale = Math.max(0, value.text().length() - pointIndex - 1);
-    integerDigitCount =
-        Math.max(integerDigitCount, pointIndex - (value.text().startsWith("-") ? 1 : 0));
+    int valueIntegerDigitCount = pointIndex - (value.text().startsWith("-") ? 1 : 0);
+    integerDigitCount = Math.max(integerDigitCount, valueIntegerDigitCount);
     scale = Math.max(scale, valueScale);
     minimumQuotedScale = isQuoted ? Math.min(minimumQuotedScale, valueScale) : minimumQuotedScale;
+    if (value.isNumber() && value.text().length() > MAXIMUM_DOUBLE_INTEGER_DIGITS) {
+      // Longer integers are identifiers.
+      fitsDouble &=
+          (value.type().equals("DOUBLE") || valueIntegerDigitCount <= MAXIMUM_DOUBLE_INTEGER_DIGITS)
+              && CsvConversions.fitsDouble(new BigDecimal(value.text()));
+    } else if (CsvConversions.hasSubmicrosecondDigits(value)) {
+      submicrosecondText = text;
+    }
     isRespelled |= !value.text().startsWith(text);
     return value.text();
   }
 
-  /** Returns whether the name is a word, above nothing but numbers, dates or booleans. */
-  boolean hasDistinctHeader() {
-    return !valueTypes.isEmpty()
-        && word == null
-        && !NON_WORD_PATTERN.matcher(name).matches()
+  private void checkDeclaredType(String text, CsvFormat.@Nullable Value value) {
+    if (explicitType != null && !CsvConversions.isLossless(text, value, explicitType)) {
+      throw StagewriteException.ofInvalidInput(
+          "value '%s' in column '%s' %s its type %s. Correct the type, or pass %s and convert the text in the query",
+          text,
+          name,
+          value == null ? "is not in one supported format of" : "does not fit",
+          explicitType,
+          options.formatArgument("type." + name + "=VARCHAR"));
+    }
+  }
+
+  /** Returns whether the column has nothing but numbers, dates or booleans. */
+  boolean hasOnlyTypedValues() {
+    return !valueTypes.isEmpty() && word == null;
+  }
+
+  boolean hasWordAsName() {
+    return !NON_WORD_PATTERN.matcher(name).matches()
         && !CsvFormatDetector.isValue(name)
         && !CsvFormatDetector.PLACEHOLDER_PATTERN.matcher(name).matches();
   }
@@ -105,6 +133,10 @@ final class CsvColumn {
               .formatted(type, options.formatArgument("type." + name + "=" + type));
     } else if (word != null && amountSurplus > 0) {
       ambiguity = "most values are amounts, but '" + word + "' is not. Correct it";
+    } else if (submicrosecondText != null && type.startsWith("TIME")) {
+      ambiguity =
+          "'%s' has digits below a microsecond, which %s would drop. Keep the text, and cast it in the query"
+              .formatted(submicrosecondText, type);
     } else if (placeholder != null && !altersQuotedNumber && !type.equals("VARCHAR")) {
       ambiguity =
           "'%s' may be text or a missing value. If it is missing, pass %s"
@@ -114,7 +146,6 @@ final class CsvColumn {
   }
 
   private String inferType() {
-    int precision = integerDigitCount + scale;
     return switch (String.join(" ", valueTypes)) {
       case "BOOLEAN", "DATE", "TIMESTAMP", "TIMESTAMPTZ" -> valueTypes.iterator().next();
       case "DATE TIMESTAMP" -> "TIMESTAMP";
@@ -127,18 +158,21 @@ final class CsvColumn {
       // Times of the form 09:05 sort correctly as text, and Spark cannot read a TIME column.
       case "TIME" -> isRespelled ? "TIME" : "VARCHAR";
       case "DOUBLE", "DECIMAL DOUBLE" ->
-          integerDigitCount <= MAXIMUM_DOUBLE_INTEGER_DIGITS ? "DOUBLE" : "VARCHAR";
-      case "DECIMAL" -> {
-        if (precision <= INT64_PRECISION) {
-          yield scale == 0 ? "BIGINT" : SqlType.ofDecimal(INT64_PRECISION, scale).toString();
-        }
-        // Longer integers are identifiers.
-        yield scale == 0 || precision > Column.MAXIMUM_DECIMAL_PRECISION
-            ? "VARCHAR"
-            : SqlType.ofDecimal(Column.MAXIMUM_DECIMAL_PRECISION, scale).toString();
-      }
+          fitsDouble ? "DOUBLE" : scale > 0 ? inferExactType() : "VARCHAR";
+      case "DECIMAL" -> inferExactType();
       default -> "VARCHAR";
     };
+  }
+
+  private String inferExactType() {
+    int precision = integerDigitCount + scale;
+    if (precision <= INT64_PRECISION) {
+      return scale == 0 ? "BIGINT" : SqlType.ofDecimal(INT64_PRECISION, scale).toString();
+    }
+    // Longer integers are identifiers.
+    return scale == 0 || precision > Column.MAXIMUM_DECIMAL_PRECISION
+        ? "VARCHAR"
+        : SqlType.ofDecimal(Column.MAXIMUM_DECIMAL_PRECISION, scale).toString();
   }
 
   void refuseAmbiguity() {

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
 /** The text and the dialect of one file. */
 final class CsvFile {
   static final int SAMPLE_ROW_COUNT = 100;
-  private static final int SAMPLE_LENGTH = 256 << 10;
   private static final int MAXIMUM_COLUMN_COUNT = 2000;
   private static final int MAXIMUM_CELL_LENGTH = 2 << 20;
   private static final Pattern BACKSLASH_CELL_PATTERN =
@@ -30,36 +28,24 @@ final class CsvFile {
   private final String text;
   private final char delimiter;
 
-  CsvFile(byte[] content, CsvOptions options) throws CharacterCodingException {
+  CsvFile(String fileName, byte[] content, CsvOptions options) throws CharacterCodingException {
     String original =
         UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString().replaceFirst("^\uFEFF", "");
     // UTF-16 text of ASCII characters is valid UTF-8 with NUL characters.
     if (original.indexOf('\0') >= 0) {
       throw new CharacterCodingException();
     }
-    delimiter = detectDelimiter(original.substring(0, Math.min(original.length(), SAMPLE_LENGTH)));
+    delimiter = CsvDelimiters.findDelimiter(fileName, original, options);
     String escape = options.findValue("escape").orElseGet(() -> detectEscape(original, options));
     text = escape.equals("quote") ? original : replaceBackslashEscapes(original);
   }
 
-  /** Chooses the delimiter in the most lines. A comma loses ties: it also separates decimals. */
-  private static char detectDelimiter(String sample) {
-    List<String> lines =
-        sample
-            .replaceAll("\"[^\"]*+\"", "_")
-            .lines()
-            .filter(line -> !line.isBlank())
-            .limit(SAMPLE_ROW_COUNT)
-            .toList();
-    return Stream.of('\t', ';', '|', ',')
-        .filter(candidate -> lines.stream().anyMatch(line -> line.indexOf(candidate) >= 0))
-        .max(
-            Comparator.comparingLong(
-                candidate -> lines.stream().filter(line -> line.indexOf(candidate) >= 0).count()))
-        .orElse(',');
-  }
-
   private String detectEscape(String original, CsvOptions options) {
+    if (!original.contains("\\\"") && hasOnlyDoubledBackslashes(original)) {
+      throw StagewriteException.ofInvalidInput(
+          "\\\\ in a quoted cell may be one backslash, as Spark writes it, or two. Pass %s (or quote)",
+          options.formatArgument("escape=backslash"));
+    }
     if (!original.contains("\\\"") || !isWellFormed(replaceBackslashEscapes(original))) {
       return "quote";
     }
@@ -69,6 +55,21 @@ final class CsvFile {
           options.formatArgument("escape=backslash"));
     }
     return "backslash";
+  }
+
+  /** A doubled quote or a single backslash in a quoted cell shows that it has no escapes. */
+  private boolean hasOnlyDoubledBackslashes(String original) {
+    if (!original.contains("\\\\")) {
+      return false;
+    }
+    List<String> cells =
+        parseRows(original)
+            .flatMap(row -> row.quotedIndexes().stream().mapToObj(row.cells()::get))
+            .filter(cell -> cell.contains("\\") || cell.contains("\""))
+            .map(cell -> cell.replace("\\\\", ""))
+            .toList();
+    return !cells.isEmpty()
+        && cells.stream().noneMatch(cell -> cell.contains("\\") || cell.contains("\""));
   }
 
   /** Spark escapes quotes and backslashes only in quoted cells. */

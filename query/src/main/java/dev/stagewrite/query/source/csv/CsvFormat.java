@@ -1,5 +1,6 @@
 package dev.stagewrite.query.source.csv;
 
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** A way of writing values. The cells of one column of one file share a format. */
 enum CsvFormat {
   BOOLEAN("true|false"),
-  POINT(formatNumberPattern("\\.", ",")),
-  COMMA(formatNumberPattern(",", ".")),
+  POINT(formatNumberPattern("\\.", ","), formatDeclaredPattern("\\.", ",")),
+  COMMA(formatNumberPattern(",", "."), formatDeclaredPattern(",", ".")),
   YMD(formatDatePattern("(?<year>\\d{4})", "(?<day>\\d\\d?)")),
   DMY(formatDatePattern("(?<day>\\d\\d?)", "(?<year>\\d{4}|(?<=/|[a-z].)\\d\\d)")),
   MDY(
@@ -23,15 +24,37 @@ enum CsvFormat {
   TIME(formatTimePattern());
 
   private static final Pattern UNUSED_NUMBER_CHARACTER = Pattern.compile("[^-+0-9eE.]");
+  private static final Pattern SCALED_ZERO_PATTERN = Pattern.compile("0E-([7-9]|[123]\\d)");
+
+  /** Holds any double in plain notation, and bounds the cost of parsing a number. */
+  private static final int MAXIMUM_VALUE_LENGTH = 1100;
+
   private static final int LAST_TWO_DIGIT_YEAR = 68;
 
   private final Pattern pattern;
 
+  /** Also matches what may be a code unless the column is declared numeric: 007, +49, 1e300. */
+  private final Pattern declaredPattern;
+
   /** A value as {@code text} that DuckDB casts to {@code type}. */
-  record Value(String type, String text) {}
+  record Value(String type, String text) {
+    boolean isNumber() {
+      return type.equals("DECIMAL") || type.equals("DOUBLE");
+    }
+  }
 
   CsvFormat(String regex) {
+    this(regex, regex);
+  }
+
+  CsvFormat(String regex, String declaredRegex) {
     pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
+    declaredPattern = Pattern.compile(declaredRegex, Pattern.CASE_INSENSITIVE);
+  }
+
+  private static String formatDeclaredPattern(String decimalSeparator, String groupSeparator) {
+    return "[-−+]?(\\d+|[1-9]\\d{0,2}([%2$s'’\\u00a0\\u202f ]\\d{3}){1,12}|(?=%1$s\\d))(%1$s\\d*)?(?<exponent>e[-+]?\\d{1,3})?"
+        .formatted(decimalSeparator, groupSeparator);
   }
 
   /** Without a fraction, a plus sign or spaces mark a telephone number. */
@@ -56,9 +79,9 @@ enum CsvFormat {
   }
 
   /** Returns null if {@code text} is not in this format. */
-  @Nullable Value parseValue(String text) {
-    Matcher match = pattern.matcher(text);
-    if (!match.matches()) {
+  @Nullable Value parseValue(String text, boolean hasDeclaredType) {
+    Matcher match = (hasDeclaredType ? declaredPattern : pattern).matcher(text);
+    if (text.length() > MAXIMUM_VALUE_LENGTH || !match.matches()) {
       return null;
     }
     try {
@@ -75,9 +98,14 @@ enum CsvFormat {
   }
 
   private static Value parseNumber(String text, Matcher match) {
+    String number = UNUSED_NUMBER_CHARACTER.matcher(text.replace('−', '-')).replaceAll("");
+    if (match.group("exponent") == null) {
+      return new Value("DECIMAL", number);
+    }
+    // Spark, Java and Python write a decimal zero of scale 8 as 0E-8.
     return new Value(
-        match.group("exponent") == null ? "DECIMAL" : "DOUBLE",
-        UNUSED_NUMBER_CHARACTER.matcher(text.replace('−', '-')).replaceAll(""));
+        SCALED_ZERO_PATTERN.matcher(number).matches() ? "DECIMAL" : "DOUBLE",
+        (number.startsWith("-") ? "-" : "") + new BigDecimal(number).abs().toPlainString());
   }
 
   private static Value parseDate(Matcher match) {

@@ -23,15 +23,25 @@ final class CsvFormatDetector {
           "[-−(\\p{Sc}\\h]*(?!0\\d+$)(\\d*|\\d{1,3}([.,]\\d{2,3}){0,12}[.,]\\d{3})([.,]\\d+)?[-)%\\p{Sc}\\h]*"
               + "|(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|[0-3]\\d\\.[01]\\d\\.\\d\\d)([ T]\\d.*)?");
 
+  private static final Pattern DOTTED_CODE_PATTERN = Pattern.compile("\\d{1,3}(\\.\\d{3}){2,12}");
+
   private final CsvOptions options;
+  private final boolean hasDeclaredType;
   private final Set<CsvFormat> formats = EnumSet.allOf(CsvFormat.class);
   private @Nullable String ambiguousValue;
   private @Nullable String unsupportedValue;
   private boolean hasCell;
   private boolean hasText;
 
-  CsvFormatDetector(CsvOptions options) {
+  /** A cell such as 192.168.100.101, as long as no other cell shows that its dots group digits. */
+  private @Nullable String dottedCode;
+
+  private boolean hasNumberEvidence;
+  private boolean isCommaDelimited;
+
+  CsvFormatDetector(CsvOptions options, boolean hasDeclaredType) {
     this.options = options;
+    this.hasDeclaredType = hasDeclaredType;
     applyOption("decimal", CsvFormat.POINT, CsvFormat.COMMA);
     applyOption("date-order", CsvFormat.DMY, CsvFormat.MDY);
   }
@@ -51,9 +61,10 @@ final class CsvFormatDetector {
     if (hasText || PLACEHOLDER_PATTERN.matcher(text).matches()) {
       return;
     }
+    trackDottedCodes(text, delimiter);
     Set<CsvFormat.Value> values = new HashSet<>();
     for (CsvFormat format : List.copyOf(formats)) {
-      CsvFormat.Value value = format.parseValue(text);
+      CsvFormat.Value value = format.parseValue(text, hasDeclaredType);
       if (value == null) {
         formats.remove(format);
       } else {
@@ -69,9 +80,40 @@ final class CsvFormatDetector {
     }
   }
 
+  private void trackDottedCodes(String text, char delimiter) {
+    isCommaDelimited = delimiter == ',';
+    if (hasNumberEvidence) {
+      return;
+    }
+    boolean isDotted = DOTTED_CODE_PATTERN.matcher(text).matches();
+    dottedCode = isDotted && dottedCode == null ? text : dottedCode;
+    // Amounts differ in their number of groups, but a comma-separated file has no such amounts.
+    hasNumberEvidence =
+        text.contains(",")
+            || (!isCommaDelimited
+                && (!isDotted || text.lastIndexOf('.') - text.indexOf('.') != measureGroups()));
+  }
+
+  private int measureGroups() {
+    return dottedCode == null ? 0 : dottedCode.lastIndexOf('.') - dottedCode.indexOf('.');
+  }
+
+  /** Returns whether only the dots of what may be codes make the cells numbers. */
+  private boolean mayHaveDottedCodes() {
+    return dottedCode != null
+        && !hasNumberEvidence
+        && !hasDeclaredType
+        && formats.contains(CsvFormat.COMMA)
+        && options.findValue("decimal").isEmpty();
+  }
+
   static boolean isValue(String text) {
     return VALUE_PATTERN.matcher(text).matches()
-        || Stream.of(CsvFormat.values()).anyMatch(format -> format.parseValue(text) != null);
+        || Stream.of(CsvFormat.values()).anyMatch(format -> format.parseValue(text, false) != null);
+  }
+
+  boolean mayHaveNumbers() {
+    return formats.contains(CsvFormat.POINT) || formats.contains(CsvFormat.COMMA);
   }
 
   boolean hasCell() {
@@ -80,11 +122,23 @@ final class CsvFormatDetector {
 
   /** Parses a cell in the detected format; null for a placeholder, and in a column of text. */
   CsvFormat.@Nullable Value parseValue(String text) {
-    return formats.isEmpty() ? null : formats.iterator().next().parseValue(text);
+    return formats.isEmpty() || mayHaveDottedCodes()
+        ? null
+        : formats.iterator().next().parseValue(text, hasDeclaredType);
+  }
+
+  /** Returns the first cell, other than a placeholder, that no remaining format matched. */
+  Optional<String> findUnsupportedValue() {
+    return Optional.ofNullable(unsupportedValue);
   }
 
   /** Returns a value with its two readings, and the option that chooses one. */
-  Optional<String> findAmbiguity(boolean hasExplicitType) {
+  Optional<String> findAmbiguity() {
+    if (mayHaveDottedCodes() && !isCommaDelimited) {
+      return Optional.of(
+          "'%s' may be a code or a number. For a number, pass %s"
+              .formatted(dottedCode, options.formatArgument("decimal=comma")));
+    }
     if (ambiguousValue != null && formats.size() > 1) {
       return Optional.of(
           formats.contains(CsvFormat.POINT)
@@ -93,7 +147,7 @@ final class CsvFormatDetector {
               : "the day or the month of '%s' may come first. Save it as YYYY-MM-DD, or pass %s (or mdy)"
                   .formatted(ambiguousValue, options.formatArgument("date-order=dmy")));
     }
-    if (unsupportedValue != null && !hasText && !hasExplicitType) {
+    if (unsupportedValue != null && !hasText && !hasDeclaredType) {
       return Optional.of(
           "'%s' looks like a number or a date, but is invalid, has a symbol, or differs in format from earlier values. Save plain values in one format"
               .formatted(unsupportedValue));

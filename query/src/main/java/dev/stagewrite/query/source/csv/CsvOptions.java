@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,7 @@ public record CsvOptions(String inputName, List<String> options) {
   private static final Pattern OPTION_PATTERN =
       Pattern.compile(
           "header=(true|false)|null=.*|decimal=(point|comma)|date-order=(ymd|dmy|mdy)|escape=(quote|backslash)"
+              + "|delimiter=(comma|semicolon|tab|pipe)|totals=data"
               + "|type\\..+=(?i:VARCHAR|BOOLEAN|INTEGER|BIGINT|DOUBLE|DECIMAL\\(\\d{1,2}, ?\\d{1,2}\\)|DATE|TIME|TIMESTAMP(TZ)?)");
 
   /** Refuses unknown keys and values. */
@@ -26,7 +28,7 @@ public record CsvOptions(String inputName, List<String> options) {
     for (String option : options) {
       if (!OPTION_PATTERN.matcher(option).matches()) {
         throw StagewriteException.ofInvalidInput(
-            "CSV option '%s' of input '%s' is invalid: expected header=true|false, null=TEXT, decimal=point|comma, date-order=ymd|dmy|mdy, escape=quote|backslash, or type.COLUMN=VARCHAR|BOOLEAN|INTEGER|BIGINT|DOUBLE|DECIMAL(P,S)|DATE|TIME|TIMESTAMP|TIMESTAMPTZ",
+            "CSV option '%s' of input '%s' is invalid: expected header=true|false, null=TEXT, decimal=point|comma, date-order=ymd|dmy|mdy, escape=quote|backslash, delimiter=comma|semicolon|tab|pipe, totals=data, or type.COLUMN=VARCHAR|BOOLEAN|INTEGER|BIGINT|DOUBLE|DECIMAL(P,S)|DATE|TIME|TIMESTAMP|TIMESTAMPTZ",
             option, inputName);
       }
     }
@@ -71,6 +73,11 @@ public record CsvOptions(String inputName, List<String> options) {
                   "CSV option '%s' of input '%s' has two values: '%s' and '%s'",
                   key, inputName, first, second);
             });
+  }
+
+  /** Returns the declared type of a column, in upper case. */
+  Optional<String> findType(String columnName) {
+    return findValue("type." + columnName).map(type -> type.toUpperCase(Locale.ROOT));
   }
 
   /** Returns the command-line argument that sets {@code option}, for messages. */

@@ -2,6 +2,7 @@ package dev.stagewrite.query.source.csv;
 
 import dev.stagewrite.core.StagewriteException;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -69,6 +70,10 @@ record CsvRow(long lineNumber, List<String> cells, BitSet quotedIndexes, char de
           cells.equals(header.cells) ? "repeats" : "does not match",
           header.cells);
     }
+  }
+
+  int countEmptyCells() {
+    return Collections.frequency(cells, "");
   }
 
   private boolean isTitle() {

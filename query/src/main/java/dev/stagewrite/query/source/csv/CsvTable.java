@@ -8,7 +8,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
-import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ public final class CsvTable implements AutoCloseable {
   private final List<String> nullTexts;
   private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
   private int fileCount;
+  private boolean hasSkippedRows;
   private boolean areAllCellsQuoted = true;
 
   /** One column of one file. */
@@ -51,9 +51,10 @@ public final class CsvTable implements AutoCloseable {
   /** Adds the rows of a UTF-8 file. All files must have the same column names. */
   public void addFile(Location location, byte[] content) {
     try {
-      CsvFile file = new CsvFile(content, options);
-      CsvRow header =
-          CsvRow.findHeader(file.readRows().limit(CsvFile.SAMPLE_ROW_COUNT).toList(), options);
+      CsvFile file = new CsvFile(location.getName(), content, options);
+      List<CsvRow> firstRows = file.readRows().limit(CsvFile.SAMPLE_ROW_COUNT).toList();
+      CsvRow header = CsvRow.findHeader(firstRows, options);
+      hasSkippedRows |= header.lineNumber() > firstRows.get(0).lineNumber();
       Map<String, Field> fields = detectFields(file, header);
       if (columns.isEmpty()) {
         createTable(fields.keySet());
@@ -64,10 +65,9 @@ public final class CsvTable implements AutoCloseable {
       }
       columns.forEach(
           (name, column) -> column.addFile(requireNonNull(fields.get(name)).detector(), location));
-      CsvRow lastRow = appendRows(readDataRows(file, header).iterator(), fields);
-      if (lastRow != null && lastRow.cells().get(0).matches("(?i)(grand )?(totals?|sum):?")) {
-        fields.forEach(
-            (name, field) -> refuseTotal(readDataRows(file, header), lastRow, name, field));
+      appendRows(readDataRows(file, header).iterator(), fields);
+      if (options.findValue("totals").isEmpty()) {
+        refuseTotals(readDataRows(file, header), fields);
       }
       fileCount++;
     } catch (CharacterCodingException e) {
@@ -98,10 +98,20 @@ public final class CsvTable implements AutoCloseable {
     return text.isEmpty() || nullTexts.contains(text) ? null : text;
   }
 
+  /** The row index of pandas and R has no name. */
+  private static String getName(CsvRow header, int index) {
+    return header.cells().get(index).isEmpty() ? "column" + index : header.cells().get(index);
+  }
+
   private Map<String, Field> detectFields(CsvFile file, CsvRow header) {
     List<Field> candidates =
         IntStream.range(0, header.getWidth())
-            .mapToObj(index -> new Field(index, new CsvFormatDetector(options)))
+            .mapToObj(
+                index ->
+                    new Field(
+                        index,
+                        new CsvFormatDetector(
+                            options, options.findType(getName(header, index)).isPresent())))
             .toList();
     readDataRows(file, header)
         .forEach(
@@ -117,13 +127,11 @@ public final class CsvTable implements AutoCloseable {
     Map<String, Field> fields = new LinkedHashMap<>();
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Field field : candidates) {
-      String cell = header.cells().get(field.index());
-      // The row index of pandas and R has no name.
-      String name = cell.isEmpty() ? "column" + field.index() : cell;
+      String name = getName(header, field.index());
       if (!names.add(name)) {
         throw StagewriteException.ofInvalidInput("its header has the column '%s' twice", name);
       }
-      if (!cell.isEmpty() || field.detector().hasCell()) {
+      if (!header.cells().get(field.index()).isEmpty() || field.detector().hasCell()) {
         fields.put(name, field);
       }
     }
@@ -145,13 +153,10 @@ public final class CsvTable implements AutoCloseable {
     engine.execute("CREATE TABLE " + NAME + " (" + definitions + ")");
   }
 
-  /** Returns the last row. */
-  private @Nullable CsvRow appendRows(Iterator<CsvRow> rows, Map<String, Field> fields)
-      throws SQLException {
-    CsvRow row = null;
+  private void appendRows(Iterator<CsvRow> rows, Map<String, Field> fields) throws SQLException {
     try (DuckDBAppender appender = engine.getConnection().createAppender(NAME)) {
       while (rows.hasNext()) {
-        row = rows.next();
+        CsvRow row = rows.next();
         appender.beginRow().append(fileCount);
         for (Map.Entry<String, CsvColumn> column : columns.entrySet()) {
           Field field = requireNonNull(fields.get(column.getKey()));
@@ -174,28 +179,27 @@ public final class CsvTable implements AutoCloseable {
       }
       appender.flush();
     }
-    return row;
   }
 
-  /** A spreadsheet's total row would double every sum. "Total" alone can also be a name. */
-  private static void refuseTotal(Stream<CsvRow> rows, CsvRow lastRow, String name, Field field) {
-    BigDecimal total = parseAmount(lastRow, field);
-    if (total.signum() != 0
-        && rows.map(row -> parseAmount(row, field))
-                .reduce(total.negate(), BigDecimal::add)
-                .compareTo(total)
-            == 0) {
-      throw StagewriteException.ofInvalidInput(
-          "its last row is the total of column '%s', and would be counted as data; remove it",
-          name);
-    }
-  }
-
-  private static BigDecimal parseAmount(CsvRow row, Field field) {
-    CsvFormat.Value value = field.detector().parseValue(row.cells().get(field.index()));
-    return value != null && value.type().equals("DECIMAL")
-        ? new BigDecimal(value.text())
-        : BigDecimal.ZERO;
+  private void refuseTotals(Stream<CsvRow> rows, Map<String, Field> fields) {
+    Map<Field, CsvTotalDetector> detectors = new LinkedHashMap<>();
+    fields.forEach(
+        (name, field) -> {
+          if (field.detector().mayHaveNumbers()) {
+            detectors.put(field, new CsvTotalDetector(name, options));
+          }
+        });
+    rows.forEach(
+        row -> {
+          boolean isLabelled = CsvTotalDetector.hasLabel(row);
+          detectors.forEach(
+              (field, detector) ->
+                  detector.addCell(
+                      row,
+                      field.detector().parseValue(row.cells().get(field.index())),
+                      isLabelled));
+        });
+    detectors.values().forEach(CsvTotalDetector::checkOuterRows);
   }
 
   /** Returns the select list over {@link #NAME} that gives each column its name and type. */
@@ -215,7 +219,7 @@ public final class CsvTable implements AutoCloseable {
                           != null,
                   areAllCellsQuoted);
           if (options.findValue("type." + name).isPresent()) {
-            refuseLoss(name, index, type);
+            refuseOverflow(name, index, type);
           }
           items.add(
               (type.equals("VARCHAR") ? "text" + index : "value" + index + "::" + type)
@@ -225,18 +229,11 @@ public final class CsvTable implements AutoCloseable {
     return items;
   }
 
-  private void refuseLoss(String name, int index, String type) {
-    String widerType =
-        type.matches("INTEGER|BIGINT|DECIMAL.*")
-            ? "DECIMAL(38,18)"
-            : type.equals("DATE") ? "TIMESTAMP" : type;
+  private void refuseOverflow(String name, int index, String type) {
     String text =
         findText(
             "text%1$d",
-            "WHERE value%1$d IS NOT NULL AND (TRY_CAST(value%1$d AS %2$s) IS NULL OR TRY(value%1$d::%2$s::WIDER <> value%1$d::WIDER))"
-                .replace("WIDER", widerType),
-            index,
-            type);
+            "WHERE value%1$d IS NOT NULL AND TRY_CAST(value%1$d AS %2$s) IS NULL", index, type);
     if (text != null) {
       throw StagewriteException.ofInvalidInput(
           "Value '%s' in column '%s' of CSV input '%s' does not fit its type %s",
@@ -268,10 +265,18 @@ public final class CsvTable implements AutoCloseable {
     names.stream().map(columns::get).filter(Objects::nonNull).forEach(CsvColumn::refuseAmbiguity);
   }
 
-  /** Returns whether an option or the values show that the header is not a data row. */
+  /** Returns whether rows above the header of a file were taken for titles or comments. */
+  public boolean hasSkippedRows() {
+    return hasSkippedRows;
+  }
+
+  /**
+   * Returns whether an option or the values show that the header is not a data row. The option says
+   * nothing about a row below titles.
+   */
   public boolean hasCertainHeader() {
-    return options.findValue("header").isPresent()
-        || columns.values().stream().anyMatch(CsvColumn::hasDistinctHeader);
+    return (options.findValue("header").isPresent() && !hasSkippedRows)
+        || CsvHeaderEvidence.isHeader(columns.values());
   }
 
   @Override
