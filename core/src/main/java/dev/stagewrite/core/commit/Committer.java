@@ -58,6 +58,7 @@ public final class Committer {
   private volatile String commitPhases = "";
   private volatile VersionChecker checker = this::refuseChecks;
   private volatile List<String> jobChecks = List.of();
+  private volatile boolean isCancelled;
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -196,6 +197,11 @@ public final class Committer {
     jobChecks = List.copyOf(checks);
   }
 
+  /** Makes every commit of this committer fail that has not yet begun to store its intent. */
+  public void cancelCommit() {
+    isCancelled = true;
+  }
+
   /** Runs the checks as a commit on the current version would, and publishes nothing. */
   public void checkVersion() {
     table.callWithHead(
@@ -318,6 +324,10 @@ public final class Committer {
           throw e;
         }
         continue;
+      }
+      if (isCancelled) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE, "Commit of job '%s' was cancelled", job.getId());
       }
       Optional<JobStateMachine.Observation> intentState =
           callWithUnknownOutcome(
