@@ -2,6 +2,7 @@ package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
@@ -44,6 +45,20 @@ record CommitBase(
         reconciler.recordCommit(openState, head);
         throw StagewriteException.of(
             ErrorCode.CONFLICT, "Job '%s' is already published", job.getId());
+      }
+      Optional<CommitResult> otherResult =
+          job.getStateMachine()
+              .findOutcomeUnderOtherName(head)
+              .map(found -> found.state().result());
+      if (otherResult.isPresent()) {
+        job.getStateMachine()
+            .writeState(
+                openState,
+                openState.state().toCommitted(otherResult.get(), head.metadata().uuid()));
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT,
+            "Job '%s' is already published under another name of the table",
+            job.getId());
       }
       reconciler.checkUnpublished(head, job.getPlan().baseVersion());
     }

@@ -15,6 +15,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 
 /**
  * Checks that the field ids, types and spec id in a job's files agree with a table that may have
@@ -72,7 +73,24 @@ final class DefinitionChecker {
                 + "') has another name or type in the table");
       }
     }
-    return jobSchema;
+    if (!job.getTable().isInCatalog()) {
+      return jobSchema;
+    }
+    refuseNullable(metadata.schema().identifierFieldIds());
+    return SchemaMerger.mergeReplacement(jobSchema, metadata);
+  }
+
+  /** The job's files may hold NULL in a field that another commit has made required. */
+  private void refuseNullable(Set<Integer> fieldIds) {
+    for (int id : fieldIds) {
+      Types.NestedField field = jobSchema.findField(id);
+      if (field != null && field.isOptional() && metadata.schema().findField(id).isRequired()) {
+        throw createConflict(
+            "column '"
+                + jobSchema.findColumnName(id)
+                + "' is required in the table and nullable in its files");
+      }
+    }
   }
 
   private Schema chooseWiderSchema() {
@@ -82,7 +100,8 @@ final class DefinitionChecker {
     }
     // A column with a used id is not new: the table dropped it, or gave the id to another column.
     if (isExtension(jobSchema, tableSchema, metadata.lastColumnId())) {
-      return jobSchema;
+      refuseNullable(getFieldIds(tableSchema));
+      return SchemaMerger.mergeExtension(jobSchema, tableSchema);
     }
     throw createConflict(
         "its files have schema "

@@ -18,6 +18,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.util.ContentFileUtil;
@@ -40,8 +41,10 @@ record DeleteFileRemover(
           String dataFile = ContentFileUtil.referencedDataFileLocation(file);
           return dataFile != null && removedDataFiles.contains(dataFile);
         };
+    PartitionSpec spec = EarlierSpecs.bindSpec(metadata, manifest.partitionSpecId());
     try (ManifestReader<DeleteFile> reader =
-        ManifestFiles.readDeleteManifest(manifest, table.getFileIo(), metadata.specsById())) {
+        ManifestFiles.readDeleteManifest(
+            manifest, table.getFileIo(), Map.of(spec.specId(), spec))) {
       List<DeleteFile> files = new ArrayList<>();
       reader.forEach(file -> files.add(file.copy()));
       if (files.stream().noneMatch(isRemoved)) {
@@ -57,13 +60,13 @@ record DeleteFileRemover(
               .resolve(table.getEnvironment().generateUuid() + ".avro");
       InMemoryOutputFile output = new InMemoryOutputFile(location.uri());
       ManifestWriter<DeleteFile> writer =
-          ManifestFiles.writeDeleteManifest(
-              formatVersion, metadata.spec(manifest.partitionSpecId()), output, snapshotId);
+          ManifestFiles.writeDeleteManifest(formatVersion, spec, output, snapshotId);
       try (writer) {
         for (DeleteFile file : files) {
           if (isRemoved.test(file)) {
             writer.delete(file, file.dataSequenceNumber(), file.fileSequenceNumber());
           } else {
+            EarlierSpecs.checkTypes(spec);
             writer.existing(
                 file,
                 addingSnapshotIds.get(Math.toIntExact(file.pos())),

@@ -117,6 +117,9 @@ final class FileRemover {
     if (replacedFiles.isEmpty()) {
       return new Result(manifest, 0);
     }
+    if (replacedFiles.size() < existing.liveFiles().size()) {
+      EarlierSpecs.checkTypes(spec);
+    }
     ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
     existing.prepareCopy(selector::isReplaced).accept(encoder);
     replacedFiles.forEach(file -> removedFiles.add(file.location()));

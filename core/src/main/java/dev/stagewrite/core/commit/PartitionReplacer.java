@@ -66,12 +66,20 @@ final class PartitionReplacer implements FileRemover.Selector {
     List<@Nullable ByteBuffer> values = new ArrayList<>();
     for (Types.NestedField field : spec.partitionType().fields()) {
       ByteBuffer encoded =
-          Conversions.toByteBuffer(field.type(), valueOfIndex.apply(values.size()));
+          Conversions.toByteBuffer(field.type(), normalizeNan(valueOfIndex.apply(values.size())));
       // Copied, because a manifest reader reuses its buffers.
       values.add(
           encoded == null ? null : ByteBuffer.wrap(ByteBuffers.toByteArray(encoded).clone()));
     }
     return values;
+  }
+
+  /** All NaNs are one partition, whatever their sign and payload. */
+  private static @Nullable Object normalizeNan(@Nullable Object value) {
+    if (value instanceof Float number && number.isNaN()) {
+      return Float.NaN;
+    }
+    return value instanceof Double number && number.isNaN() ? Double.valueOf(Double.NaN) : value;
   }
 
   /** Returns whether two versions have the same files in the job's partitions. */

@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.ManifestListEncoder;
 import dev.stagewrite.core.table.MetadataEditor;
@@ -20,10 +21,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Schema;
@@ -104,6 +109,10 @@ final class VersionBuilder {
                             snapshotId,
                             version)
                         .carryManifest(manifest, remover.getRemovedFiles()));
+    if (parent != null && table.isInCatalog()) {
+      checkInheritedPaths(
+          table, parent, snapshotId, Stream.concat(manifests.stream(), deleteManifests.stream()));
+    }
     Map<String, String> summary =
         summarizeVersion(
             job,
@@ -146,6 +155,21 @@ final class VersionBuilder {
         files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
   }
 
+  /** Another engine's expiry would delete a manifest whose path differs from that in the parent. */
+  private static void checkInheritedPaths(
+      Table table, Snapshot parent, long snapshotId, Stream<ManifestDescriptor> manifests) {
+    Set<String> paths =
+        manifests
+            .filter(manifest -> manifest.snapshotId() != snapshotId)
+            .map(ManifestDescriptor::formatPath)
+            .collect(Collectors.toCollection(TreeSet::new));
+    parent.allManifests(table.getFileIo()).forEach(manifest -> paths.remove(manifest.path()));
+    if (!paths.isEmpty()) {
+      throw new IllegalStateException(
+          "Snapshot " + parent.snapshotId() + " does not list the inherited manifests " + paths);
+    }
+  }
+
   private static FileRemover createRemover(
       Job job,
       List<RangeRecord> ranges,
@@ -158,7 +182,7 @@ final class VersionBuilder {
         specId ->
             specId == job.getSpec().specId()
                 ? job.getSpec().toUnbound().bind(schema)
-                : Objects.requireNonNull(head).metadata().spec(specId),
+                : EarlierSpecs.bindSpec(Objects.requireNonNull(head).metadata(), specId),
         formatVersion);
   }
 
@@ -276,11 +300,12 @@ final class VersionBuilder {
                 .toList())
         .forEach(
             (jobId, state) -> {
-              if (state.status() == JobState.Status.COMMITTED) {
+              if (state.status() == JobState.Status.COMMITTED
+                  && StateReconciler.belongsToTable(state, Optional.of(head))) {
                 changes.put(prefix + jobId, "");
               }
             });
-    changes.put(prefix + result.jobId(), result.encodeProperty());
+    changes.putAll(new JobProperties(head).encodeCommit(table, result.jobId(), result));
     return changes;
   }
 }

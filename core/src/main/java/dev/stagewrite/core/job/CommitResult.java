@@ -1,9 +1,9 @@
 package dev.stagewrite.core.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.TableHead;
 import java.util.Map;
 import java.util.function.Function;
@@ -28,9 +28,6 @@ public record CommitResult(
   private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
 
-  private static final RecordFormat<CommitResult> FORMAT =
-      RecordFormat.of("result", CommitResult.class, 2);
-
   /** Reads the result from the summary of the job's snapshot. */
   public static CommitResult of(Snapshot snapshot) {
     Function<String, String> property = name -> requireNonNull(snapshot.summary().get(name), name);
@@ -52,13 +49,10 @@ public record CommitResult(
         .map(CommitResult::of)
         .orElseGet(
             () ->
-                FORMAT.decodeRecord(
-                    requireNonNull(head.metadata().properties().get(key)).getBytes(UTF_8), key));
-  }
-
-  /** Returns the value of the job's table property, which outlives its snapshot. */
-  public String encodeProperty() {
-    return new String(FORMAT.encodeRecord(this), UTF_8);
+                Json.decodeTree(
+                    new JobProperties(head).findResult(jobId).orElseThrow(),
+                    CommitResult.class,
+                    key));
   }
 
   /** Returns the snapshot summary properties that {@link #of} reads. */

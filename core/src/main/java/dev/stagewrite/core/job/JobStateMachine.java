@@ -7,11 +7,13 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -34,15 +36,50 @@ public final class JobStateMachine {
     this.location = table.getLayout().getJobState(jobId);
   }
 
-  /** Reads the state, or returns empty if the job was never opened. */
+  /**
+   * Reads the state, or returns empty if the job was never opened. In a catalog, the outcome of a
+   * job follows a renamed table, and is refused for a new table of the old name (rule 19).
+   */
   public Optional<Observation> findState() {
+    Optional<Observation> stored = findStoredState(location);
+    if (!(table.getPointer() instanceof CatalogPointer catalog)
+        || stored.filter(found -> !found.state().hasEnded()).isPresent()) {
+      return stored;
+    }
+    Optional<TableHead> head = catalog.findKnownHead();
+    Optional<Observation> outcome =
+        stored
+            .filter(found -> StateReconciler.belongsToTable(found.state(), head))
+            .or(() -> head.flatMap(this::findOutcomeUnderOtherName))
+            .or(() -> stored);
+    outcome.ifPresent(
+        found -> new StateReconciler(table, jobId).checkTableUuid(found.state(), head));
+    return outcome;
+  }
+
+  /**
+   * Returns a final state that the job reached while the table of {@code head} had another name.
+   */
+  public Optional<Observation> findOutcomeUnderOtherName(TableHead head) {
+    return table.getPointer() instanceof CatalogPointer catalog
+        ? catalog.listOtherStates(head, jobId).stream()
+            .flatMap(key -> findStoredState(key).stream())
+            .filter(
+                found ->
+                    found.state().hasEnded()
+                        && StateReconciler.belongsToTable(found.state(), Optional.of(head)))
+            .max(Comparator.comparing(found -> found.state().result() != null))
+        : Optional.empty();
+  }
+
+  private Optional<Observation> findStoredState(Location key) {
     return table
         .getStore()
-        .getObject(location)
+        .getObject(key)
         .map(
             object ->
                 new Observation(
-                    JobState.FORMAT.decodeRecord(object.content(), location), object.etag()));
+                    JobState.FORMAT.decodeRecord(object.content(), key), object.etag()));
   }
 
   /** Reads the states of those {@code jobIds} that name an opened job, in the order of the ids. */
@@ -55,7 +92,7 @@ public final class JobStateMachine {
             jobIds.stream().filter(TableLayout::isJobId).toList(),
             jobId ->
                 new JobStateMachine(table, jobId)
-                    .findState()
+                    .findStoredState(table.getLayout().getJobState(jobId))
                     .ifPresent(found -> states.put(jobId, found.state())));
     return states;
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -149,7 +150,11 @@ final class PartitionSpecAssigner {
 
   private static PartitionSpec buildSpec(
       Schema schema, List<Term> terms, @Nullable TableMetadata metadata) {
-    List<PartitionSpec> specs = metadata == null ? List.of() : metadata.specs();
+    // Renaming a partition field adds a spec with the same fields, so the default comes first.
+    List<PartitionSpec> specs =
+        metadata == null
+            ? List.of()
+            : Stream.concat(Stream.of(metadata.spec()), metadata.specs().stream()).toList();
     int specId =
         specs.stream()
             .filter(spec -> matchesSpec(terms, spec))

@@ -41,6 +41,7 @@ public final class CatalogPointer implements VersionPointer {
 
   private final AtomicInteger failedFenceCount = new AtomicInteger();
   private volatile String lastRefusal = "";
+  private volatile @Nullable TableHead knownHead;
 
   CatalogPointer(Environment environment, Location name) {
     this.environment = environment;
@@ -50,24 +51,47 @@ public final class CatalogPointer implements VersionPointer {
 
   /** Returns the table's keys. The first use of a data or manifest key loads the table. */
   TableLayout createLayout() {
-    Location stateLocation =
-        client
-            .findProperty(STATE_LOCATION_PROPERTY)
-            .map(Location::parse)
-            .orElseThrow(
-                () ->
-                    StagewriteException.ofInvalidInput(
-                        "Table %s needs the property %s.%s: a location for job states, outside every table, that all writers share",
-                        name, client.getName(), STATE_LOCATION_PROPERTY));
+    Location stateLocation = getStateLocation();
     List<String> path = name.getCatalogPath();
     if (path.contains(".") || path.contains("..")) {
       throw StagewriteException.ofInvalidInput("Table %s has the name . or .. in its path", name);
     }
     // A renamed table and its successor can share a location, and then must not share a prefix.
     return new TableLayout(
-        stateLocation.resolve(String.join("/", path.subList(1, path.size()))),
+        stateLocation.resolve(formatStatePath(name)),
         directory ->
             loadIdentity().location().resolve(directory + "/stagewrite-" + loadIdentity().uuid()));
+  }
+
+  private Location getStateLocation() {
+    return client
+        .findProperty(STATE_LOCATION_PROPERTY)
+        .map(Location::parse)
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput(
+                    "Table %s needs the property %s.%s: a location for job states, outside every table, that all writers share",
+                    name, client.getName(), STATE_LOCATION_PROPERTY));
+  }
+
+  /** Returns the path of a table's job states below its catalog's state location. */
+  static String formatStatePath(Location table) {
+    List<String> path = table.getCatalogPath();
+    return String.join("/", path.subList(1, path.size()));
+  }
+
+  /** Returns the keys that a job's state has under the other names that the table has had. */
+  public List<Location> listOtherStates(TableHead head, String jobId) {
+    return new JobProperties(head)
+        .listStatePaths().stream()
+            .filter(path -> !path.equals(formatStatePath(name)))
+            .map(path -> new TableLayout(getStateLocation().resolve(path)).getJobState(jobId))
+            .toList();
+  }
+
+  /** Returns the head that this pointer loaded last, and loads one only if there is none. */
+  public Optional<TableHead> findKnownHead() {
+    return Optional.ofNullable(knownHead).or(() -> readHead(true));
   }
 
   /**
@@ -99,7 +123,9 @@ public final class CatalogPointer implements VersionPointer {
     if (known != null && metadata.filter(found -> found.uuid().equals(known.uuid())).isEmpty()) {
       throw describeReplacement(known.uuid());
     }
-    return metadata.map(TableHead::ofCatalog);
+    Optional<TableHead> head = metadata.map(TableHead::ofCatalog);
+    head.ifPresent(found -> knownHead = found);
+    return head;
   }
 
   @Override

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId the snapshot that added the manifest; meaningless before {@link
  *     #assignSnapshot}
  * @param firstRowId the first id of the rows whose entries have none; null before format version 3
+ * @param originalPath the text of {@code location} in the list that named the manifest, if another
+ *     engine spelled it differently
  */
 public record ManifestDescriptor(
     Location location,
@@ -27,7 +29,8 @@ public record ManifestDescriptor(
     long existingRowCount,
     long deletedRowCount,
     List<FieldSummary> partitions,
-    @Nullable Long firstRowId) {
+    @Nullable Long firstRowId,
+    @Nullable String originalPath) {
   private static final long UNASSIGNED = -1;
 
   /** The range of one partition field in a manifest. */
@@ -41,8 +44,9 @@ public record ManifestDescriptor(
    * Describes a data manifest that Iceberg wrote or read, which is stored with {@code sizeBytes}.
    */
   public static ManifestDescriptor of(ManifestFile file, long sizeBytes) {
+    Location location = Location.parse(file.path());
     return new ManifestDescriptor(
-        Location.parse(file.path()),
+        location,
         sizeBytes,
         file.partitionSpecId(),
         file.sequenceNumber(),
@@ -63,7 +67,16 @@ public record ManifestDescriptor(
                         field.lowerBound(),
                         field.upperBound()))
             .toList(),
-        file.firstRowId());
+        file.firstRowId(),
+        location.uri().equals(file.path()) ? null : file.path());
+  }
+
+  /**
+   * Returns the path for a manifest list. Iceberg's expiry compares paths as text, and would delete
+   * a manifest that a later list spells differently.
+   */
+  public String formatPath() {
+    return originalPath == null ? location.uri() : originalPath;
   }
 
   /** Returns this new manifest as part of a snapshot. Its added entries inherit both values. */
@@ -82,7 +95,8 @@ public record ManifestDescriptor(
         existingRowCount,
         deletedRowCount,
         partitions,
-        firstRowId);
+        firstRowId,
+        originalPath);
   }
 
   /** Returns this manifest with row ids from {@code newFirstRowId}. */
@@ -101,7 +115,8 @@ public record ManifestDescriptor(
         existingRowCount,
         deletedRowCount,
         partitions,
-        newFirstRowId);
+        newFirstRowId,
+        originalPath);
   }
 
   /** Returns the number of entries that are not DELETED. */

@@ -78,7 +78,7 @@ public final class ManifestListEncoder {
         appender.add(
             createRecord(
                 schema.asStruct(),
-                manifest.location().uri(),
+                manifest.formatPath(),
                 manifest.sizeBytes(),
                 manifest.specId(),
                 (isData ? ManifestContent.DATA : ManifestContent.DELETES).id(),

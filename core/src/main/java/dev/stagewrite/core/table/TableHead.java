@@ -58,8 +58,8 @@ public record TableHead(
 
   /** Returns whether a snapshot or a table property proves that a job was published. */
   public boolean hasPublished(String jobId) {
-    return metadata.properties().containsKey(JOB_PROPERTY_PREFIX + jobId)
-        || findSnapshotOfJob(jobId).isPresent();
+    return findSnapshotOfJob(jobId).isPresent()
+        || new JobProperties(this).findResult(jobId).isPresent();
   }
 
   /** Returns the number of a pointer value, or empty if the text is not a pointer value. */

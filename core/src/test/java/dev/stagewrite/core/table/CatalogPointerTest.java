@@ -149,7 +149,7 @@ class CatalogPointerTest extends VersionPointerContract {
     fixture.commitJob("last", APPEND, "d");
     assertThat(fixture.table.loadHead().metadata().properties().keySet())
         .filteredOn(key -> key.matches("stagewrite.*|gc.*"))
-        .containsExactly("stagewrite.job.last");
+        .containsExactlyInAnyOrder("stagewrite.job.last", "stagewrite.state-paths");
   }
 
   @Test

@@ -1,0 +1,73 @@
+package dev.stagewrite.core.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.RecordFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.Snapshot;
+
+/**
+ * The properties by which a catalog table remembers its jobs (rule 20). Other engines copy
+ * properties to new tables, so none is evidence without the table's UUID.
+ */
+public record JobProperties(TableHead head) {
+  /** Lists the names, as {@code namespace/table}, under which jobs were committed to the table. */
+  private static final String STATE_PATHS_PROPERTY = "stagewrite.state-paths";
+
+  private static final String UUID_FIELD = "tableUuid";
+  private static final RecordFormat<ObjectNode> FORMAT =
+      RecordFormat.of("result", ObjectNode.class, 2);
+
+  /** Returns the result in the property of a job that was published in this table. */
+  public Optional<JsonNode> findResult(String jobId) {
+    String key = TableHead.JOB_PROPERTY_PREFIX + jobId;
+    String value = head.metadata().properties().get(key);
+    if (value == null) {
+      return Optional.empty();
+    }
+    ObjectNode result = FORMAT.decodeRecord(value.getBytes(UTF_8), key);
+    JsonNode uuid = result.remove(UUID_FIELD);
+    boolean isOwn =
+        uuid == null
+            ? mayHaveVersion(jobId, result.path("version").longValue())
+            : uuid.asText().equals(head.metadata().uuid());
+    return isOwn ? Optional.of(result) : Optional.empty();
+  }
+
+  /** Release 0.2.0 stored no UUID, so only the table's history can show that a value was copied. */
+  private boolean mayHaveVersion(String jobId, long version) {
+    return version <= head.metadata().lastSequenceNumber()
+        && head.findSnapshot(version)
+            .map(Snapshot::summary)
+            .filter(summary -> !jobId.equals(summary.get(TableHead.JOB_ID_PROPERTY)))
+            .isEmpty();
+  }
+
+  /**
+   * Returns the paths below the catalog's state location that can hold states of the table's jobs.
+   */
+  List<String> listStatePaths() {
+    String value = head.metadata().properties().getOrDefault(STATE_PATHS_PROPERTY, "[]");
+    return List.of(Json.decodeValue(value.getBytes(UTF_8), String[].class));
+  }
+
+  /** Returns the properties that the commit of a job with {@code result} sets. */
+  public Map<String, String> encodeCommit(Table table, String jobId, Object result) {
+    ObjectNode value =
+        Json.MAPPER.<ObjectNode>valueToTree(result).put(UUID_FIELD, head.metadata().uuid());
+    Set<String> paths = new TreeSet<>(listStatePaths());
+    paths.add(CatalogPointer.formatStatePath(table.getLocation()));
+    return Map.of(
+        TableHead.JOB_PROPERTY_PREFIX + jobId,
+        new String(FORMAT.encodeRecord(value), UTF_8),
+        STATE_PATHS_PROPERTY,
+        new String(Json.encodeValue(paths), UTF_8));
+  }
+}

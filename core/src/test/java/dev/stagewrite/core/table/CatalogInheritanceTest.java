@@ -1,0 +1,205 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.COMPACT;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE_PARTITIONS;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.Rewrite;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A commit to a catalog table keeps what another engine wrote. */
+class CatalogInheritanceTest {
+  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
+
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, INVOICES);
+  }
+
+  @Test
+  void keepsSpellingOfManifestPaths() {
+    catalog
+        .backend
+        .buildTable(INVOICES, TestTable.SCHEMA)
+        .withLocation("s3a://warehouse/invoices/table")
+        .create();
+    engine.appendRow("a");
+    engine.addDeleteFile(builder -> builder);
+    List<String> paths = listManifestPaths();
+    assertThat(paths).hasSize(2).allMatch(path -> path.startsWith("s3a://"));
+
+    fixture.commitJob("job", APPEND, "b");
+
+    assertThat(listManifestPaths()).hasSize(3).containsAll(paths);
+  }
+
+  @Test
+  void rewrittenManifestKeepsPartitionValuesOfDroppedColumn() {
+    Job base = fixture.stageJob("base", APPEND, "eu:1", "eu:2");
+    new Committer(base).commitJob();
+    engine.addDeleteFile(builder -> builder);
+    engine.changeTable(table -> table.updateSpec().removeField("region").commit());
+    engine.changeTable(table -> table.updateSchema().deleteColumn("region").commit());
+    Job job =
+        requireNonNull(
+            new JobOpener(fixture.table)
+                .openJob(
+                    "job",
+                    Map.of(),
+                    head ->
+                        JobDefinition.of(
+                                COMPACT,
+                                SchemaAssigner.assignDefinition(
+                                    TestTable.SCHEMA, List.of(), COMPACT, head),
+                                1)
+                            .withRewrite(
+                                Rewrite.ofFilter(Expressions.alwaysTrue(), TestTable.SCHEMA)))
+                .job());
+    Attempt attempt = job.startAttempt(0);
+    attempt.removeFile(base.findFragment(0, null).orElseThrow().files().get(0).location(), 0);
+    attempt.stageFragment();
+
+    new Committer(job).commitJob();
+
+    assertThat(fixture.readRows()).containsExactly("eu:2");
+    assertThat(fixture.loadIcebergTable().newScan().planFiles())
+        .flatExtracting(FileScanTask::deletes)
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void openJobConflictsWithNewIdentifierField(WriteMode mode) {
+    fixture.commitJob("base", APPEND, "a");
+    Job job = fixture.stageJob("job", mode, "b");
+    engine.changeTable(
+        table ->
+            table
+                .updateSchema()
+                .allowIncompatibleChanges()
+                .requireColumn("region")
+                .setIdentifierFields("region")
+                .commit());
+
+    assertFailure(new Committer(job)::commitJob, ErrorCode.CONFLICT, "'region' is required");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void openJobThatAddsColumnKeepsNewCommentAndDefault(WriteMode mode) {
+    catalog.backend.createTable(
+        INVOICES, TestTable.SCHEMA, PartitionSpec.unpartitioned(), Map.of("format-version", "3"));
+    List<Types.NestedField> columns = new ArrayList<>(TestTable.SCHEMA.columns());
+    columns.add(Types.NestedField.optional(3, "port", Types.StringType.get()));
+    Job job = fixture.openJob("job", mode, new Schema(columns), 1);
+    TestTable.stageBatch(job, 0, "a");
+    engine.changeTable(
+        table ->
+            table
+                .updateSchema()
+                .updateColumnDoc("amount", "In cents")
+                .updateColumnDefault("amount", Literal.of(7))
+                .moveFirst("amount")
+                .commit());
+
+    new Committer(job).commitJob();
+
+    Schema schema = fixture.table.loadHead().metadata().schema();
+    assertThat(schema.findField("amount").doc()).isEqualTo("In cents");
+    assertThat(schema.findField("amount").writeDefault()).isEqualTo(7);
+    assertThat(schema.columns())
+        .extracting(Types.NestedField::name)
+        .isEqualTo(
+            mode == APPEND
+                ? List.of("amount", "region", "port")
+                : List.of("region", "amount", "port"));
+  }
+
+  @Test
+  void commitsAfterPartitionFieldIsRenamed() {
+    fixture.commitJob("base", APPEND, "eu:1");
+    engine.changeTable(table -> table.updateSpec().renameField("region", "area").commit());
+
+    fixture.commitJob("job", APPEND, "eu:2");
+
+    assertThat(fixture.readRows()).containsExactly("eu:1", "eu:2");
+  }
+
+  @Test
+  void nanOfEitherSignIsOnePartition() {
+    Schema schema = new Schema(Types.NestedField.optional(1, "weight", Types.DoubleType.get()));
+    catalog.backend.createTable(
+        INVOICES, schema, PartitionSpec.builderFor(schema).identity("weight").build());
+
+    for (long bits : List.of(0x7ff8000000000000L, 0xfff8000000000000L)) {
+      String text = Long.toHexString(bits);
+      Job job = fixture.openJob(text, OVERWRITE_PARTITIONS, schema, 1);
+      Attempt attempt = job.startAttempt(0);
+      attempt.writeFile(
+          Payload.of(text.getBytes(StandardCharsets.UTF_8)),
+          new FileMetrics(
+              1,
+              List.of(Conversions.toByteBuffer(Types.LongType.get(), bits)),
+              List.of(),
+              List.of()));
+      attempt.stageFragment();
+      new Committer(job).commitJob();
+    }
+
+    assertThat(fixture.readRows()).containsExactly("fff8000000000000");
+  }
+
+  private List<String> listManifestPaths() {
+    return fixture
+        .table
+        .loadHead()
+        .getSnapshot(null)
+        .allManifests(fixture.table.getFileIo())
+        .stream()
+        .map(ManifestFile::path)
+        .toList();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Job ids belong to a catalog table's UUID, and not to its name or its properties. */
+class CatalogJobIdTest {
+  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
+  private static final TableIdentifier CHARGES = TableIdentifier.of("billing", "charges");
+
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, INVOICES);
+  }
+
+  @Test
+  void expiredJobStaysCommittedAfterRename() {
+    CommitResult result = fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    engine.expireVersion(1);
+    catalog.backend.renameTable(INVOICES, CHARGES);
+
+    assertThat(openJob(CHARGES, "first", APPEND).state().result()).isEqualTo(result);
+  }
+
+  @Test
+  void openJobIsNotPublishedAgainAfterItsCommitUnderAnotherName() {
+    fixture.commitJob("base", APPEND, "a");
+    Job job = fixture.stageJob("job", APPEND, "b");
+    catalog.backend.renameTable(INVOICES, CHARGES);
+    CommitResult result = commitJob(CHARGES, "job", APPEND);
+    commitJob(CHARGES, "replace", OVERWRITE);
+    catalog.backend.renameTable(CHARGES, INVOICES);
+    engine.expireVersion(result.version());
+
+    assertThat(new Committer(job).commitJob()).isEqualTo(result);
+    assertThat(fixture.readRows()).containsExactly("replace");
+  }
+
+  @Test
+  void copiedPropertyIsNoEvidenceOfCommit() {
+    fixture.commitJob("job", APPEND, "a");
+    catalog.backend.createTable(
+        CHARGES,
+        TestTable.SCHEMA,
+        PartitionSpec.unpartitioned(),
+        fixture.table.loadHead().metadata().properties());
+
+    assertThat(commitJob(CHARGES, "job", APPEND).version()).isEqualTo(1);
+  }
+
+  @Test
+  void propertyWithoutUuidIsEvidenceUnlessHistoryContradictsIt() {
+    catalog.backend.createTable(INVOICES, TestTable.SCHEMA);
+    CommitResult result = new CommitResult("job", 1, 1, 1, 1, 1, 0L);
+    String value =
+        new String(RecordFormat.of("result", CommitResult.class, 2).encodeRecord(result), UTF_8);
+    engine.changeTable(table -> table.updateProperties().set("stagewrite.job.job", value).commit());
+    assertThat(fixture.table.loadHead().hasPublished("job")).isFalse();
+    engine.appendRow("a");
+    assertThat(fixture.table.loadHead().hasPublished("job")).isFalse();
+
+    engine.appendRow("b");
+    engine.expireVersion(1);
+
+    assertThat(CommitResult.of(fixture.table.loadHead(), "job")).isEqualTo(result);
+  }
+
+  @Test
+  void outcomeOfDroppedTableIsRefusedForItsSuccessor() {
+    fixture.commitJob("job", APPEND, "a");
+    catalog.backend.dropTable(INVOICES, false);
+    commitJob(INVOICES, "other", APPEND);
+
+    Table table = openTable(INVOICES);
+    for (Runnable request :
+        List.<Runnable>of(
+            () -> new StateReconciler(table, "job").reconcileState(),
+            () -> new JobStateMachine(table, "job").abortJob("test"),
+            () -> new JobInspector(table).summarizeJob("job"))) {
+      assertFailure(request, ErrorCode.INVALID_INPUT, "earlier table");
+    }
+  }
+
+  private Table openTable(TableIdentifier name) {
+    return Table.at(
+        fixture.table.getEnvironment(), Location.parse("iceberg://lake/billing/" + name.name()));
+  }
+
+  private JobOpener.OpenedJob openJob(TableIdentifier name, String jobId, WriteMode mode) {
+    return new JobOpener(openTable(name))
+        .openDerivedJob(
+            jobId,
+            Map.of(),
+            head ->
+                JobDefinition.of(
+                    mode,
+                    SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), mode, head),
+                    1));
+  }
+
+  private CommitResult commitJob(TableIdentifier name, String jobId, WriteMode mode) {
+    Job job = requireNonNull(openJob(name, jobId, mode).job());
+    TestTable.stageBatch(job, 0, jobId);
+    return new Committer(job).commitJob();
+  }
+}
