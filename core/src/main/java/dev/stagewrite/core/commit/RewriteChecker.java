@@ -20,8 +20,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a job that replaces single files may be published on a head (rule 18). */
@@ -31,6 +34,13 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
    * reason.
    */
   Optional<String> findConflict(@Nullable TableHead head) {
+    if (head != null && job.getPlan().mode() != WriteMode.COMPACT) {
+      Optional<String> widenedColumn = findWidenedColumn(head.metadata().schema());
+      if (widenedColumn.isPresent()) {
+        return Optional.of(
+            "column '" + widenedColumn.get() + "' has a wider type, in which other rows may match");
+      }
+    }
     BaseFiles baseFiles = BaseFiles.read(job);
     Set<Location> unseenFiles = RangeRecord.collectRemovedFiles(ranges);
     List<DataFile> unreadFiles = new ArrayList<>();
@@ -98,6 +108,22 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
           totals.rowCount());
     }
     return matchedRowCount;
+  }
+
+  /**
+   * Returns a key or filter column whose values in {@code tableSchema} the job's type cannot hold.
+   */
+  private Optional<String> findWidenedColumn(Schema tableSchema) {
+    Schema jobSchema = job.getSpec().schema();
+    return Stream.concat(
+            rewrite.keyFieldIds().stream(), rewrite.findFilterFieldIds(jobSchema).stream())
+        .filter(
+            id ->
+                tableSchema.findField(id) != null
+                    && !TypeUtil.isPromotionAllowed(
+                        tableSchema.findType(id), jobSchema.findType(id).asPrimitiveType()))
+        .map(jobSchema::findColumnName)
+        .findFirst();
   }
 
   /** Every key of an upsert's result lies within the bounds of one of its staged files. */

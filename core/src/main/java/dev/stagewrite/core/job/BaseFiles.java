@@ -18,10 +18,11 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
-import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,11 +62,9 @@ public record BaseFiles(Map<String, List<String>> deleteFilesByDataFile) {
     }
     Schema schema = head.metadata().schema();
     Expression filter = rewrite.parseFilter(jobSchema);
-    boolean hasColumns =
-        schema
-            .idToName()
-            .keySet()
-            .containsAll(Binder.boundReferences(jobSchema.asStruct(), List.of(filter), true));
+    boolean canPrune =
+        rewrite.findFilterFieldIds(jobSchema).stream()
+            .allMatch(id -> schema.findField(id) != null && !wasDate(head.metadata(), id));
     List<FileScanTask> files = new ArrayList<>();
     try (CloseableIterable<FileScanTask> tasks =
         new BaseTable(
@@ -73,7 +72,7 @@ public record BaseFiles(Map<String, List<String>> deleteFilesByDataFile) {
                 table.getLocation().uri(),
                 report -> {})
             .newScan()
-            .filter(hasColumns ? filter : Expressions.alwaysTrue())
+            .filter(canPrune ? filter : Expressions.alwaysTrue())
             // Without residuals, a file's delete files do not depend on the filter.
             .ignoreResiduals()
             .includeColumnStats(
@@ -88,6 +87,15 @@ public record BaseFiles(Map<String, List<String>> deleteFilesByDataFile) {
       throw new UncheckedIOException(e);
     }
     return files;
+  }
+
+  /**
+   * Iceberg's scan takes the bounds of a date that was promoted to a timestamp for microseconds.
+   */
+  private static boolean wasDate(TableMetadata metadata, int fieldId) {
+    return !(metadata.schema().findType(fieldId) instanceof Types.DateType)
+        && metadata.schemas().stream()
+            .anyMatch(schema -> schema.findType(fieldId) instanceof Types.DateType);
   }
 
   private static List<String> listDeleteFiles(FileScanTask task) {

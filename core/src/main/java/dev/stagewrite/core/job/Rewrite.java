@@ -1,6 +1,7 @@
 package dev.stagewrite.core.job;
 
 import java.util.List;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
@@ -37,5 +38,10 @@ public record Rewrite(String filterJson, List<Integer> keyFieldIds) {
   /** Parses the filter with the job's {@code schema}. */
   public Expression parseFilter(Schema schema) {
     return ExpressionParser.fromJson(filterJson, schema);
+  }
+
+  /** Returns the ids of the fields of the job's {@code schema} that the filter compares. */
+  public Set<Integer> findFilterFieldIds(Schema schema) {
+    return Binder.boundReferences(schema.asStruct(), List.of(parseFilter(schema)), true);
   }
 }

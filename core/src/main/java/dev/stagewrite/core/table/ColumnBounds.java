@@ -19,12 +19,20 @@ public record ColumnBounds(Type type, @Nullable Object lower, @Nullable Object u
     return switch (type.typeId()) {
       // Floating-point bounds omit NaN, and writers disagree on the order of UUIDs.
       case FLOAT, DOUBLE, UUID -> new ColumnBounds(type, null, null);
-      default ->
-          new ColumnBounds(
-              type,
-              Conversions.fromByteBuffer(type, lower),
-              Conversions.fromByteBuffer(type, upper));
+      default -> new ColumnBounds(type, decodeBound(type, lower), decodeBound(type, upper));
     };
+  }
+
+  /** A bound of another width was written for another type. Only an int is also a valid long. */
+  private static @Nullable Object decodeBound(Type type, @Nullable ByteBuffer bound) {
+    boolean hasExpectedWidth =
+        bound != null
+            && switch (type.typeId()) {
+              case INTEGER, DATE -> bound.remaining() == Integer.BYTES;
+              case TIMESTAMP, TIMESTAMP_NANO -> bound.remaining() == Long.BYTES;
+              default -> true;
+            };
+    return hasExpectedWidth ? Conversions.fromByteBuffer(type, bound) : null;
   }
 
   /** Returns the bound of a field among a data file's lower or upper {@code bounds}. */

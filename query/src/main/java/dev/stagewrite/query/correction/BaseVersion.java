@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.BaseFiles;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ColumnBounds;
+import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Column;
@@ -19,10 +20,12 @@ import dev.stagewrite.query.plan.RemovalSink;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.IcebergSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.util.PartitionMap;
@@ -71,23 +74,28 @@ public final class BaseVersion {
   public Selection selectFiles(
       Engine engine, List<InputFilter> filters, Rewrite rewrite, List<Integer> boundFieldIds) {
     PinnedInput input = source.pinInput(filters);
-    Map<Location, DataFile> entries = new HashMap<>();
-    BaseFiles.scanFiles(
-            table, head, new Rewrite(rewrite.filterJson(), boundFieldIds), head.metadata().schema())
-        .forEach(task -> entries.put(Location.parse(task.file().location()), task.file()));
+    Map<Location, DataFile> entries = readEntries(new Rewrite(rewrite.filterJson(), boundFieldIds));
+    if (!input.files().stream().map(InputFile::location).allMatch(entries::containsKey)) {
+      // Iceberg's scan can prune more than the source does.
+      entries.putAll(readEntries(Rewrite.ofKeys(boundFieldIds)));
+    }
     PartitionMap<List<InputFile>> filesByPartition =
         PartitionMap.create(head.metadata().specsById());
     List<List<InputFile>> partitions = new ArrayList<>();
+    Map<String, DataFileChecksums> checksums = readChecksums(entries.values());
     for (InputFile file : input.files()) {
-      DataFile entry = entries.get(file.location());
-      if (entry != null) {
-        List<InputFile> partition =
-            filesByPartition.computeIfAbsent(entry.specId(), entry.partition(), ArrayList::new);
-        if (partition.isEmpty()) {
-          partitions.add(partition);
-        }
-        partition.add(file);
+      DataFile entry =
+          requireNonNull(
+              entries.get(file.location()),
+              () -> "No manifest entry has location=" + file.location());
+      List<InputFile> partition =
+          filesByPartition.computeIfAbsent(entry.specId(), entry.partition(), ArrayList::new);
+      if (partition.isEmpty()) {
+        partitions.add(partition);
       }
+      partition.add(
+          file.withCrc32c(
+              requireNonNull(checksums.get(entry.manifestLocation())).getCrc32c(entry)));
     }
     List<long[]> idsAndHashes =
         engine.query(
@@ -120,10 +128,44 @@ public final class BaseVersion {
                     .toList()));
       }
     }
-    List<Column> columns = new ArrayList<>(input.columns());
+    return new Selection(
+        input
+            .withColumns(addInternalColumns(input.columns()))
+            .withFilters(List.of())
+            .withFiles(List.of()),
+        files);
+  }
+
+  /** Returns the columns that the stages see in a table with {@code tableColumns}. */
+  static List<Column> addInternalColumns(List<Column> tableColumns) {
+    List<Column> columns = new ArrayList<>(tableColumns);
     columns.add(new Column(RemovalSink.FILE_ID_COLUMN, "BIGINT"));
     columns.add(new Column(BaseFile.PARTITION_COLUMN, "INTEGER"));
-    return new Selection(
-        input.withColumns(columns).withFilters(List.of()).withFiles(List.of()), files);
+    return columns;
+  }
+
+  private Map<Location, DataFile> readEntries(Rewrite rewrite) {
+    Map<Location, DataFile> entries = new HashMap<>();
+    BaseFiles.scanFiles(table, head, rewrite, head.metadata().schema())
+        .forEach(task -> entries.put(Location.parse(task.file().location()), task.file()));
+    return entries;
+  }
+
+  /** Returns the checksums in the manifests of {@code entries}, by manifest path. */
+  private Map<String, DataFileChecksums> readChecksums(Collection<DataFile> entries) {
+    Map<String, DataFileChecksums> checksums = new ConcurrentHashMap<>();
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            entries.stream().map(DataFile::manifestLocation).distinct().toList(),
+            path -> {
+              Location manifest = Location.parse(path);
+              checksums.put(
+                  path,
+                  DataFileChecksums.read(
+                      table.getStore(), manifest, table.getStore().readObject(manifest)));
+            });
+    return checksums;
   }
 }

@@ -134,7 +134,7 @@ public final class CorrectionPlanner {
         findKeys(result.columns(), base == null ? result.columns() : base.getSource().getColumns());
     Rewrite rewrite =
         condition != null
-            ? Rewrite.ofFilter(filter, schema)
+            ? createRewrite(filter, head, schema)
             : Rewrite.ofKeys(
                 keys.stream().map(key -> schema.asStruct().field(key.name()).fieldId()).toList());
     if (condition == null) {
@@ -157,6 +157,19 @@ public final class CorrectionPlanner {
       attachments.putAll(correction.toAttachment());
     }
     return finishDefinition(query, rewrite);
+  }
+
+  /**
+   * A filter for a column's old type could exclude a rival's rows of the type that the job sets.
+   */
+  private static Rewrite createRewrite(Expression filter, Optional<TableHead> head, Schema schema) {
+    Rewrite rewrite = Rewrite.ofFilter(filter, schema);
+    return rewrite.findFilterFieldIds(schema).stream()
+            .allMatch(
+                id ->
+                    schema.findType(id).equals(head.orElseThrow().metadata().schema().findType(id)))
+        ? rewrite
+        : Rewrite.ofFilter(Expressions.alwaysTrue(), schema);
   }
 
   private JobDefinition defineCompaction(

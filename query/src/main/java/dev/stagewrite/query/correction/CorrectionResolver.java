@@ -195,8 +195,13 @@ public final class CorrectionResolver {
     return (int) ((file.idHash() * partitionCount) >>> 32);
   }
 
+  /** A search copies no value, so it verifies no checksum. */
   private List<BatchDescription> divideSearch(List<BaseFile> files) {
-    return divideFiles(BaseVersion.INPUT_NAME, BaseFile.toInputFiles(files), SEARCH_BATCH_BYTES, 1);
+    return divideFiles(
+        BaseVersion.INPUT_NAME,
+        files.stream().map(base -> base.file().withCrc32c(null)).toList(),
+        SEARCH_BATCH_BYTES,
+        1);
   }
 
   /**

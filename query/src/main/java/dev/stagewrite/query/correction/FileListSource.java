@@ -1,6 +1,6 @@
 package dev.stagewrite.query.correction;
 
-import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.predicate.InputFilter;
@@ -26,7 +26,7 @@ record FileListSource(PinnedInput input) implements InputSource {
 
   /** Returns false, because rule 18 covers these files in place of rule 7. */
   @Override
-  public boolean isTable(Location table) {
+  public boolean isTable(TableIdentity table) {
     return false;
   }
 

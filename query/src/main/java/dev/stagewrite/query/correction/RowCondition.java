@@ -2,6 +2,7 @@ package dev.stagewrite.query.correction;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.FunctionRules;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.analysis.SelectStatement;
@@ -12,9 +13,9 @@ import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -52,9 +53,10 @@ public record RowCondition(String sql) {
             "The condition '%s' must depend only on a row's columns, but it contains %s",
             text, function.isEmpty() ? "a subquery" : function + "()");
       }
-      if (node.path("class").asText().equals("STAR")) {
+      if (Set.of("STAR", "POSITIONAL_REFERENCE").contains(node.path("class").asText())) {
         throw StagewriteException.ofInvalidInput(
-            "The condition '%s' must name its columns, without * or COLUMNS", text);
+            "The condition '%s' must name its columns, without * or COLUMNS, and not by position",
+            text);
       }
     }
     String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql, columns);
@@ -83,7 +85,9 @@ public record RowCondition(String sql) {
             .collect(Collectors.joining(", "));
     SqlType type =
         engine
-            .describeQuery("SELECT %s FROM (SELECT %s) t".formatted(sql, nullValues))
+            .describeQuery(
+                "SELECT %s FROM (SELECT %s) t"
+                    .formatted(sql, columns.isEmpty() ? "NULL" : nullValues))
             .get(0)
             .type();
     if (!type.equals(SqlType.BOOLEAN)) {
@@ -93,18 +97,33 @@ public record RowCondition(String sql) {
     }
   }
 
-  /** Returns the names of those {@code columns} that the condition may read. */
+  /**
+   * Returns the names of those {@code columns} that the bound condition reads. It refuses one that
+   * reads the whole row, which has internal columns in the stages.
+   */
   Set<String> findColumnsRead(Engine engine, List<Column> columns) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Set<String> lastNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (JsonNode path : PlanJson.parseSql(engine, QUERY_PREFIX + sql).findValues("column_names")) {
-      path.forEach(name -> names.add(name.asText()));
-      lastNames.add(path.path(path.size() - 1).asText());
+    List<Column> stageColumns = BaseVersion.addInternalColumns(columns);
+    String query = "SELECT %s FROM %s t".formatted(sql, BaseVersion.INPUT_NAME);
+    new BoundQuery(
+        engine, SelectStatement.parse(engine, query), Map.of(BaseVersion.INPUT_NAME, stageColumns));
+    List<Column> columnsRead =
+        PlanJson.requireSuccess(PlanJson.bindSql(engine, query))
+            .findValues("column_indexes")
+            .stream()
+            .flatMap(JsonNode::valueStream)
+            .map(column -> column.path("index"))
+            .filter(JsonNode::canConvertToInt)
+            .map(index -> stageColumns.get(index.intValue()))
+            .distinct()
+            .toList();
+    if (!columns.containsAll(columnsRead)) {
+      throw StagewriteException.ofInvalidInput(
+          "The condition %s must name its columns, and not the whole row t", sql.replace("\n", ""));
     }
-    return columns.stream()
-        .map(Column::name)
-        .filter(name -> names.contains(name) || lastNames.contains("t"))
-        .collect(Collectors.toSet());
+    // A file whose rows all match is dropped unread, so the binder confirms that no column is
+    // missing.
+    checkType(engine, sql, columnsRead);
+    return columnsRead.stream().map(Column::name).collect(Collectors.toSet());
   }
 
   /**

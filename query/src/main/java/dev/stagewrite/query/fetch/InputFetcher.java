@@ -137,11 +137,37 @@ public final class InputFetcher {
   }
 
   private ParquetFooter readFooter(InputFile file) {
+    if (file.crc32c() != null) {
+      return readVerifiedFooter(file, file.crc32c());
+    }
     return FooterCache.getFooter(
         environment.store(),
         file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()),
         file.etag(),
         file.sizeBytes());
+  }
+
+  /**
+   * A copy of a damaged file would get a valid checksum of its own. Of the batches that share a
+   * file's row groups, that of the first one reads the whole file.
+   */
+  private ParquetFooter readVerifiedFooter(InputFile file, int expectedCrc32c) {
+    ParquetFooter footer =
+        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
+    boolean hasFirstRowGroup =
+        footer.getMetadata().getRow_groups().stream()
+            .limit(1)
+            .allMatch(group -> file.selectsRowGroup(0, ParquetFooter.getOffset(group)));
+    int crc32c = hasFirstRowGroup ? footer.computeCrc32c() : expectedCrc32c;
+    if (crc32c != expectedCrc32c) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Data file %s is corrupt: it has crc32c=%08x; expected %08x. Restore it from a backup, or replace all of its rows",
+          file.location(),
+          crc32c,
+          expectedCrc32c);
+    }
+    return footer;
   }
 
   private ScratchFile writeFile(ParquetAssembler assembler) throws IOException {

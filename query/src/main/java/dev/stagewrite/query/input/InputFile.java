@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV
  *     file
  * @param deletes null unless an Iceberg delete file applies to the file
+ * @param crc32c the checksum that a reader must verify, because the job replaces the file
  */
 public record InputFile(
     Location location,
@@ -32,7 +33,8 @@ public record InputFile(
     @Nullable Range rowGroupRange,
     @JsonIgnore List<Long> rowGroupOffsets,
     @Nullable String attachmentName,
-    @Nullable Deletes deletes) {
+    @Nullable Deletes deletes,
+    @Nullable Integer crc32c) {
   /** The delete files of a data file, whose position deletes refer to it as {@code path}. */
   public record Deletes(String path, List<InputDelete> files) {}
 
@@ -68,6 +70,7 @@ public record InputFile(
         rowGroupRange,
         rowGroupOffsets,
         attachmentName,
+        null,
         null);
   }
 
@@ -87,7 +90,8 @@ public record InputFile(
         rowGroupRange,
         rowGroupOffsets,
         attachmentName,
-        deletes);
+        deletes,
+        crc32c);
   }
 
   /** Returns the same file with other deletes. */
@@ -101,7 +105,23 @@ public record InputFile(
         rowGroupRange,
         rowGroupOffsets,
         attachmentName,
-        otherDeletes);
+        otherDeletes,
+        crc32c);
+  }
+
+  /** Returns the same file with another checksum to verify. */
+  public InputFile withCrc32c(@Nullable Integer otherCrc32c) {
+    return new InputFile(
+        location,
+        sizeBytes,
+        etag,
+        partitionValues,
+        byteRange,
+        rowGroupRange,
+        rowGroupOffsets,
+        attachmentName,
+        deletes,
+        otherCrc32c);
   }
 
   /** Returns the delete files that apply, ordered by location. */
@@ -127,7 +147,8 @@ public record InputFile(
         rowGroupRange,
         offsets,
         attachmentName,
-        deletes);
+        deletes,
+        crc32c);
   }
 
   /** Selects {@code count} row groups from {@code firstIndex}. */
@@ -141,7 +162,8 @@ public record InputFile(
         new Range(firstIndex, count),
         List.of(),
         attachmentName,
-        deletes);
+        deletes,
+        crc32c);
   }
 
   /** Returns the size of the byte range, or else of the file. */

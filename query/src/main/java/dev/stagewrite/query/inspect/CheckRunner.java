@@ -61,10 +61,12 @@ public final class CheckRunner implements VersionChecker {
             check.strip(),
             new String(Json.encodeValue(result.rows()), UTF_8));
       }
-      if (Stream.of(
-              CheckBinder.BASE_NAME, job.getTable().getLocation().getName().replace("\"", "\"\""))
-          .noneMatch(
-              name -> check.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)))) {
+      if (ResultFiles.hasResult(job)
+          && Stream.of(
+                  CheckBinder.BASE_NAME,
+                  job.getTable().getLocation().getName().replace("\"", "\"\""))
+              .noneMatch(
+                  name -> check.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)))) {
         passedChecks.add(check);
       }
     }

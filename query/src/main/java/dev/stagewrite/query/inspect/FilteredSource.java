@@ -1,6 +1,7 @@
 package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.predicate.InputFilter;
@@ -26,7 +27,7 @@ record FilteredSource(InputSource source, Predicate<Location> filter) implements
   }
 
   @Override
-  public boolean isTable(Location table) {
+  public boolean isTable(TableIdentity table) {
     return source.isTable(table);
   }
 

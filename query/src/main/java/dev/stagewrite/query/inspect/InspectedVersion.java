@@ -2,7 +2,6 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -111,7 +110,7 @@ final class InspectedVersion {
 
   private Optional<InputSource> openSource(String name) {
     boolean isResult = name.equalsIgnoreCase(PinnedInput.TABLE_NAME);
-    if (isResult && job != null && job.getPlan().mode() != WriteMode.DELETE) {
+    if (isResult && job != null && ResultFiles.hasResult(job)) {
       return Optional.of(new FilteredSource(openSnapshot(name, snapshot), resultFilter));
     }
     if (isResult || name.equalsIgnoreCase(table.getLocation().getName())) {

@@ -1,7 +1,9 @@
 package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.query.correction.CorrectionPlanner;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.util.function.Predicate;
@@ -10,16 +12,24 @@ import java.util.function.Predicate;
 final class ResultFiles {
   private ResultFiles() {}
 
+  /** Returns false if the job adds no rows; its checks then see the whole version as {@code t}. */
+  static boolean hasResult(Job job) {
+    return job.getPlan().mode() != WriteMode.DELETE && job.getPlan().mode() != WriteMode.COMPACT;
+  }
+
   static Predicate<Location> createFilter(Job job) {
-    Location prefix = job.getTable().getLayout().getDataPrefix().resolve(job.getId());
+    // The table's root is ignored, because the writer may have used another path of it.
+    String prefix = job.getTable().getLayout().getDataPrefix().getName() + "/" + job.getId() + "/";
+    Predicate<Location> isJobFile =
+        file -> TableLayout.getRelativePath(file.uri()).startsWith(prefix);
     if (!job.getPlan().mode().isRewrite()) {
-      return file -> prefix.relativize(file).isPresent();
+      return isJobFile;
     }
     long queryStageCount =
         QueryPlan.of(job).stages().stream().takeWhile(CorrectionPlanner::isQueryStage).count();
     // A file's name starts with the index of its batch.
     return file ->
-        prefix.relativize(file).isPresent()
+        isJobFile.test(file)
             && job.getPlan().getStageIndex(Integer.parseInt(file.getName().split("-", 2)[0]))
                 < queryStageCount;
   }

@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageGraph;
 import dev.stagewrite.query.analysis.BoundQuery;
@@ -172,10 +173,11 @@ public final class QueryPlanner {
     SelectStatement original = SelectStatement.parse(engine, request.sql());
 
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
+    TableIdentity identity = new TableIdentity(Table.at(environment, request.table()), head);
     InputResolver resolver =
         new InputResolver(
             environment,
-            locator,
+            locator.withOutputTable(identity),
             engine,
             request.csvOptions(),
             new ReadOptions(keepsNanoseconds, column -> false));
@@ -215,7 +217,7 @@ public final class QueryPlanner {
     return new JobDefinition(
         request.mode(),
         sortBy == null ? table : table.withSortOrder(sortOrder),
-        sources.values().stream().anyMatch(source -> source.isTable(request.table())),
+        sources.values().stream().anyMatch(source -> source.isTable(identity)),
         true,
         graph.stages(),
         Json.MAPPER.valueToTree(graph.plan()),

@@ -6,6 +6,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoreFileIo;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.FieldMapping;
 import dev.stagewrite.query.input.IcebergTypes;
@@ -193,8 +194,8 @@ public final class IcebergSource implements InputSource {
   }
 
   @Override
-  public boolean isTable(Location table) {
-    return table.equals(location) || table.relativize(location).isPresent();
+  public boolean isTable(TableIdentity table) {
+    return table.isSameTable(metadata);
   }
 
   @Override
@@ -323,7 +324,8 @@ public final class IcebergSource implements InputSource {
                       null,
                       Objects.requireNonNullElse(file.splitOffsets(), List.of()),
                       null,
-                      deletes == null ? null : deletes.findDeletes(file.location()))));
+                      deletes == null ? null : deletes.findDeletes(file.location()),
+                      null)));
         });
     if (isFiltered) {
       integerBounds.addManifest(manifest);
@@ -336,8 +338,11 @@ public final class IcebergSource implements InputSource {
    * the manifests.
    */
   private static Location parseLocation(String path) {
-    return path.startsWith("s3://") || path.startsWith("file:///")
-        ? new Location(path)
-        : Location.parse(path);
+    boolean isNormalized =
+        path.startsWith("s3://")
+            || (path.startsWith("file:///")
+                && path.indexOf("//", "file://".length()) < 0
+                && !path.contains("/."));
+    return isNormalized ? new Location(path) : Location.parse(path);
   }
 }

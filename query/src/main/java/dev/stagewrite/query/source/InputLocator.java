@@ -9,6 +9,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.core.table.TableLayout;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -34,9 +36,9 @@ public final class InputLocator {
       Pattern.compile(".*\\.metadata\\.json(\\.gz)?", Pattern.DOTALL);
 
   private final Environment environment;
-  private final long startNanos = System.nanoTime();
-  private final Map<Map.Entry<String, List<Location>>, Supplier<Supplier<Content>>> startedInputs =
-      new ConcurrentHashMap<>();
+  private final long startNanos;
+  private final Map<Map.Entry<String, List<Location>>, Supplier<Supplier<Content>>> startedInputs;
+  private final UnaryOperator<TableMetadata> selectMetadata;
 
   /** The metadata of an Iceberg table, or else at least one file that is not empty. */
   record Content(@Nullable TableMetadata metadata, List<ObjectInfo> files) {
@@ -55,6 +57,21 @@ public final class InputLocator {
   /** The staleness bound of listings counts from this call. */
   public InputLocator(Environment environment) {
     this.environment = environment;
+    this.startNanos = System.nanoTime();
+    this.startedInputs = new ConcurrentHashMap<>();
+    this.selectMetadata = UnaryOperator.identity();
+  }
+
+  private InputLocator(InputLocator original, TableIdentity outputTable) {
+    this.environment = original.environment;
+    this.startNanos = original.startNanos;
+    this.startedInputs = original.startedInputs;
+    this.selectMetadata = outputTable::limitToBase;
+  }
+
+  /** Returns a view of this locator that finds no version of {@code outputTable} after its base. */
+  public InputLocator withOutputTable(TableIdentity outputTable) {
+    return new InputLocator(this, outputTable);
   }
 
   /**
@@ -72,7 +89,9 @@ public final class InputLocator {
 
   Content locateInput(String name, List<Location> givenLocations) {
     Supplier<Supplier<Content>> started = startedInputs.remove(Map.entry(name, givenLocations));
-    return (started != null ? started.get() : probeInput(name, givenLocations)).get();
+    Content content = (started != null ? started.get() : probeInput(name, givenLocations)).get();
+    TableMetadata metadata = content.metadata();
+    return metadata == null ? content : new Content(selectMetadata.apply(metadata), List.of());
   }
 
   private Supplier<Content> probeInput(String name, List<Location> givenLocations) {

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.source;
 
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -28,7 +29,14 @@ public interface InputSource {
   /**
    * Returns whether this input is a version of the table at {@code table}, or some of its files.
    */
-  boolean isTable(Location table);
+  default boolean isTable(TableIdentity table) {
+    return isTable(table.table().getLocation());
+  }
+
+  /** Compares only the text of locations. */
+  default boolean isTable(Location table) {
+    return false;
+  }
 
   /**
    * Refuses any of {@code columnNames} that cannot be read, and returns those of them, and their

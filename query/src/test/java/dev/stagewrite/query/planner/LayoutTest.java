@@ -204,15 +204,7 @@ class LayoutTest {
   void combinesKeyRangesWithoutRepeatingARowGroup() {
     InputFile file =
         new InputFile(
-            Location.parse("s3://warehouse/a"),
-            9900,
-            null,
-            Map.of(),
-            null,
-            null,
-            List.of(),
-            null,
-            null);
+            Location.parse("s3://warehouse/a"), 9900, null, Map.of(), null, null, List.of(), null);
     List<BatchDescription> batches =
         IntStream.range(0, 16)
             .mapToObj(
