@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
 import java.util.Map;
@@ -111,14 +112,15 @@ public final class BoundQuery {
    */
   public Map<String, Set<String>> findColumnsRead() {
     JsonNode optimizedPlan;
-    // The tables are empty, so their statistics would remove scans.
-    engine.disableOptimizers(List.of("statistics_propagation", "empty_result_pullup"));
+    // The tables are empty, which would remove scans.
+    engine.enableOnlyOptimizers(
+        Optimizers.excludeNames(Optimizers.ALLOWED, Set.of("empty_result_pullup")));
     try {
       optimizedPlan =
           PlanJson.serializeSql(
               engine, "json_serialize_plan", statement.sql(), ", optimize := true");
     } finally {
-      engine.disableOptimizers(List.of());
+      engine.enableOnlyOptimizers(Optimizers.ALLOWED);
     }
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     scannedInputs.forEach(

@@ -41,8 +41,12 @@ public final class PlanJson {
   private static JsonNode callSerializer(
       Engine engine, String function, String sql, String options) {
     String call = "SELECT %s(%s%s)::VARCHAR".formatted(function, Sql.quoteLiteral(sql), options);
+    return parseJson(engine.query(call, row -> row.getString(1)).get(0));
+  }
+
+  private static JsonNode parseJson(String text) {
     try {
-      return MAPPER.readTree(engine.query(call, row -> row.getString(1)).get(0));
+      return MAPPER.readTree(text);
     } catch (JsonProcessingException e) {
       // The plan is too deep, or has a folded NaN, which DuckDB does not write as JSON.
       return MAPPER
@@ -60,6 +64,12 @@ public final class PlanJson {
   /** Returns the unoptimized plans of {@code sql}. The result may describe an error. */
   public static JsonNode bindSql(Engine engine, String sql) {
     return serializeSql(engine, "json_serialize_plan", sql, ", optimize := false");
+  }
+
+  /** Returns the physical plan of {@code sql}, under the engine's current optimizers. */
+  public static JsonNode explainSql(Engine engine, String sql) {
+    return requireSuccess(
+        parseJson(engine.query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2)).get(0)));
   }
 
   /** Returns {@code result}, or throws the error that it describes. */

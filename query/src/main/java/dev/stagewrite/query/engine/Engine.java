@@ -10,16 +10,18 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A DuckDB instance that can reach only its scratch directory and the fetched inputs. Only {@link
@@ -38,11 +40,16 @@ public final class Engine implements AutoCloseable {
    */
   private static final String SINGLE_THREAD_SETTINGS = "SET max_streaming_buffer_size = '1KB'; ";
 
+  /** The same in every engine. */
+  private static final AtomicReference<List<String>> ALL_OPTIMIZERS =
+      new AtomicReference<>(List.of());
+
   private final ScratchDirectory scratch;
   private final DuckDBConnection connection;
   private final boolean isUtc;
   private volatile boolean isCancelled;
   private boolean isClosed;
+  private @Nullable Set<String> optimizers;
 
   /** Converts the current row of a result. */
   @FunctionalInterface
@@ -86,7 +93,8 @@ public final class Engine implements AutoCloseable {
               + Sql.quoteLiteral(settings.timeZone())
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
-              + "; SET allowed_configs = ['delim_join_as_cte', 'disabled_optimizers']; SET enable_external_access = false; SET lock_configuration = true");
+              + "; SET allowed_configs = ['disabled_optimizers']; SET enable_external_access = false; SET lock_configuration = true");
+      enableOnlyOptimizers(Optimizers.ALLOWED);
     } catch (StagewriteException e) {
       close();
       throw e;
@@ -158,9 +166,21 @@ public final class Engine implements AutoCloseable {
     }
   }
 
-  /** Turns off the optimizers {@code names} for all later queries, and all others on. */
-  public void disableOptimizers(Collection<String> names) {
-    execute("SET disabled_optimizers = " + Sql.quoteLiteral(String.join(",", names)));
+  /** Turns on the optimizers {@code names} for all later queries, and all others off. */
+  public void enableOnlyOptimizers(Set<String> names) {
+    if (names.equals(optimizers)) {
+      return;
+    }
+    List<String> allOptimizers =
+        ALL_OPTIMIZERS.updateAndGet(
+            known ->
+                known.isEmpty()
+                    ? query("FROM duckdb_optimizers()", row -> row.getString(1))
+                    : known);
+    execute(
+        "SET disabled_optimizers = "
+            + Sql.quoteLiteral(String.join(",", Optimizers.excludeNames(allOptimizers, names))));
+    optimizers = Set.copyOf(names);
   }
 
   /** Runs a query and returns all of its rows. */

@@ -159,7 +159,7 @@ final class BatchComputation implements AutoCloseable {
               // Its view decides the ENUM type of the others.
               Collections.swap(orderedSources, 0, orderedSources.indexOf(scan));
             });
-    engine.configureOptimizers(stage.sql(), stage.hints().disabledOptimizers());
+    engine.configureOptimizers(stage.hints().disabledOptimizers());
     KeyFilter keyFilter =
         selectSources(sources, KeyFilterSource.class)
             .findFirst()

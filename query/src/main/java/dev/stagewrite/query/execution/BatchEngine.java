@@ -4,10 +4,11 @@ import dev.stagewrite.query.engine.BucketFunctions;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
-import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.CteInliningGuard;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.scan.ScanFunction;
@@ -34,7 +35,8 @@ final class BatchEngine implements AutoCloseable {
   private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
   private final Set<String> viewNames = new HashSet<>();
-  private String optimizerSettings = "";
+  private final Map<String, Set<String>> optimizersBySql = new HashMap<>();
+  private Set<String> optimizers = Optimizers.ALLOWED;
   private @Nullable ScanFunction scanFunction;
   private boolean hasBucketFunctions;
   private @Nullable Preparation preparation;
@@ -76,12 +78,13 @@ final class BatchEngine implements AutoCloseable {
     return rowTypes.computeIfAbsent(sink.columns(), columns -> new RowType(engine, columns));
   }
 
-  /** Selects the optimizers for {@code sql}. */
-  void configureOptimizers(String sql, List<String> disabledOptimizers) {
-    String statement = EngineGuards.formatSettings(sql, disabledOptimizers);
-    if (!statement.equals(optimizerSettings)) {
-      engine.execute(statement);
-      optimizerSettings = statement;
+  /** Selects the allowed optimizers other than {@code disabledOptimizers} for later queries. */
+  void configureOptimizers(List<String> disabledOptimizers) {
+    Set<String> selected = Optimizers.excludeNames(Optimizers.ALLOWED, disabledOptimizers);
+    if (!selected.equals(optimizers)) {
+      optimizers = selected;
+      engine.enableOnlyOptimizers(selected);
+      optimizersBySql.clear();
       preparation = null;
     }
   }
@@ -120,6 +123,9 @@ final class BatchEngine implements AutoCloseable {
     if (query == null || !next.equals(preparation)) {
       closeQuery();
       createViews(next);
+      engine.enableOnlyOptimizers(
+          optimizersBySql.computeIfAbsent(
+              next.sql(), sql -> CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers)));
       query = new ResultStream(engine, next.sql());
       preparation = next;
     }
@@ -131,6 +137,7 @@ final class BatchEngine implements AutoCloseable {
     closeQuery();
     viewNames.forEach(name -> engine.execute("DROP VIEW IF EXISTS " + Sql.quoteIdentifier(name)));
     viewNames.clear();
+    optimizersBySql.clear();
     describedPreparation = null;
     rowTypes.values().forEach(RowType::close);
     rowTypes.clear();

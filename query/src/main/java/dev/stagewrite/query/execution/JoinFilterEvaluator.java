@@ -29,7 +29,7 @@ final class JoinFilterEvaluator {
     if (!results.containsKey(filter)) {
       BatchEngine engine = engines.acquireEngine(1, 1);
       try {
-        engine.configureOptimizers(filter.keysSql(), List.of());
+        engine.configureOptimizers(List.of());
         BatchQuery query = new BatchQuery(engine, 0, 1);
         query.runWithViews(sources, () -> results.put(filter, describeKeys(query, filter)));
       } catch (RuntimeException e) {

@@ -4,23 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
 
 /**
  * The entry points of all guards. A user's SQL passes {@link #rewriteSql} once, before it is bound,
- * and every query runs under {@link #formatSettings}.
+ * and every query runs under {@link CteInliningGuard#enableSafeOptimizers}.
  */
 public final class EngineGuards {
-  private static final Pattern WINDOW_PATTERN = Pattern.compile("(?i)\\bOVER\\b");
-
   private EngineGuards() {}
 
   /**
@@ -69,23 +63,6 @@ public final class EngineGuards {
   private static boolean isNamedByText(JsonNode item) {
     return item.path("alias").asText().isEmpty()
         && TreeEditor.listNodes(item).stream().noneMatch(node -> TreeEditor.hasType(node, "STAR"));
-  }
-
-  /**
-   * Returns the statement that configures an engine for {@code sql}, in place of any earlier one.
-   * It also turns off {@code disabledOptimizers}. A keyword in a literal can only cost time.
-   */
-  public static String formatSettings(String sql, Collection<String> disabledOptimizers) {
-    Set<String> optimizers = new TreeSet<>(disabledOptimizers);
-    // Skips row groups that ORDER BY with LIMIT needs, after an unnest or with equal bounds.
-    optimizers.add("row_group_pruner");
-    // Merges the states of last() and list() without regard to the order of the rows.
-    optimizers.add("grouping_sets");
-    if (WINDOW_PATTERN.matcher(sql).results().count() > 1) {
-      // Returns the join key in place of a window column of the join's other side.
-      optimizers.add("top_n_window_elimination");
-    }
-    return "SET disabled_optimizers = " + Sql.quoteLiteral(String.join(",", optimizers));
   }
 
   /**

@@ -62,7 +62,6 @@ final class LocalQuery {
             SubqueryCastGuard.rewriteSql(engine, sql, schemas),
             sources.values().stream().flatMap(source -> source.getColumns().stream()).toList());
     this.sources = sources;
-    engine.execute(EngineGuards.formatSettings(this.sql, List.of()));
   }
 
   /** Runs the query over empty tables. Invalid SQL fails here, before anything is fetched. */

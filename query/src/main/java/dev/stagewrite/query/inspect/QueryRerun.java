@@ -3,6 +3,7 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
@@ -73,16 +74,12 @@ final class QueryRerun {
                   plan.inputs().stream()
                       .collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns))),
               plan.inputs().stream().flatMap(input -> input.columns().stream()).toList());
-      List<String> optimizers = engine.query("FROM duckdb_optimizers()", row -> row.getString(1));
-      optimizers.removeAll(REQUIRED_OPTIMIZERS);
-      engine.execute(EngineGuards.formatSettings(sql, optimizers));
-      if (engine
-          .query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2))
-          .get(0)
-          .contains("BLOCKWISE_NL_JOIN")) {
+      Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
+      engine.enableOnlyOptimizers(optimizers);
+      if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {
         // Only this finds a join key that is repeated in each branch of an OR.
-        optimizers.remove("expression_rewriter");
-        engine.execute(EngineGuards.formatSettings(sql, optimizers));
+        optimizers.add("expression_rewriter");
+        engine.enableOnlyOptimizers(optimizers);
       }
       return RowChecksum.compute(engine, sql, columns);
     } finally {

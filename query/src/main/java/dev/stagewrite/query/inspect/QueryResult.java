@@ -2,7 +2,9 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.CteInliningGuard;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
@@ -26,10 +28,15 @@ public record QueryResult(
 
   /** As above, for a statement that returns {@code columns} or their text. */
   static QueryResult read(Engine engine, String sql, List<Column> columns, int rowLimit) {
-    String source = Sql.formatSubquery(sql);
+    String limitedSql =
+        "SELECT CAST(COLUMNS(*) AS VARCHAR) "
+            + Sql.formatSubquery(sql)
+            + " LIMIT "
+            + (rowLimit + 1L);
+    CteInliningGuard.enableSafeOptimizers(engine, limitedSql, Optimizers.ALLOWED);
     List<Map<String, @Nullable Object>> rows =
         engine.query(
-            "SELECT CAST(COLUMNS(*) AS VARCHAR) " + source + " LIMIT " + (rowLimit + 1L),
+            limitedSql,
             row -> {
               Map<String, @Nullable Object> values = new LinkedHashMap<>();
               for (int index = 0; index < columns.size(); index++) {

@@ -52,7 +52,7 @@ final class GraphPlanner {
     List<Column> columns = context.engine().describeQuery(sql);
     String reason;
     try (QueryNormalizer normalizer =
-        new QueryNormalizer(context.engine(), context.inputs().values())) {
+        new QueryNormalizer(context.engine(), context.inputs().values(), sql)) {
 
       Relation relation = normalizeQuery(normalizer, sql);
       Subplan preferred = distribute(relation, settings);

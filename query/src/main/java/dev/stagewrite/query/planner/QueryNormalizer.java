@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.CteInliningGuard;
+import dev.stagewrite.query.guard.DeliminatorGuard;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -17,8 +20,8 @@ import dev.stagewrite.query.relation.SyntaxTrees;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,16 +32,18 @@ import java.util.concurrent.ConcurrentHashMap;
  * is open, the engine runs only optimizers whose result does not depend on the stubs' statistics.
  */
 final class QueryNormalizer implements AutoCloseable {
-  /** An allowlist, so that an optimizer of a later DuckDB stays off until it has been reviewed. */
-  private static final List<String> PLANNING_OPTIMIZERS =
-      List.of(
+  /**
+   * A subset of {@link Optimizers#ALLOWED}, and {@code grouping_sets}, whose result {@link
+   * #normalizeQuery} checks.
+   */
+  private static final Set<String> PLANNING_OPTIMIZERS =
+      Set.of(
           "expression_rewriter",
           "filter_pullup",
           "filter_pushdown",
           "empty_result_pullup",
           "cte_filter_pusher",
           "cte_inlining",
-          "deliminator",
           "unnest_rewriter",
           "outer_join_simplification",
           "projection_pullup",
@@ -58,10 +63,14 @@ final class QueryNormalizer implements AutoCloseable {
 
   private final Engine engine;
   private final Map<String, PlanningInput> inputsByStub = new HashMap<>();
+  private final Set<String> optimizers = new HashSet<>(PLANNING_OPTIMIZERS);
 
-  /** Hides each input's table in {@code engine} behind a view of its stub. */
-  QueryNormalizer(Engine engine, Collection<PlanningInput> inputs) {
+  /** Hides each input's table in {@code engine} behind a view of its stub, to plan {@code sql}. */
+  QueryNormalizer(Engine engine, Collection<PlanningInput> inputs, String sql) {
     this.engine = engine;
+    if (DeliminatorGuard.hasOnlyEqualityJoins(engine, sql)) {
+      optimizers.add("deliminator");
+    }
     for (PlanningInput input : inputs) {
       Path path = engine.getDirectory().resolve("stub-" + inputsByStub.size() + ".parquet");
       engine.execute(
@@ -71,22 +80,17 @@ final class QueryNormalizer implements AutoCloseable {
               + InputStub.writeStub(engine, input, path));
       inputsByStub.put(path.toString(), input);
     }
-    enableOnly(PLANNING_OPTIMIZERS);
-  }
-
-  private void enableOnly(List<String> optimizers) {
-    engine.disableOptimizers(
-        listCatalogNames(
-            "FROM duckdb_optimizers() WHERE name NOT IN " + Sql.quoteList(optimizers)));
+    engine.enableOnlyOptimizers(optimizers);
   }
 
   /** Returns the operators of {@code sql}. */
   Relation normalizeQuery(String sql, ExpressionFactory factory) {
+    CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
     JsonNode tree = factory.parseQuery(exportPlan(engine, sql));
     // DuckDB derives grouping sets from the states of finer groups, which it merges in any order.
     if (PlanJson.listObjects(tree).stream().anyMatch(QueryNormalizer::exportsOrderedState)) {
-      enableOnly(
-          PLANNING_OPTIMIZERS.stream().filter(name -> !name.equals("grouping_sets")).toList());
+      CteInliningGuard.enableSafeOptimizers(
+          engine, sql, Optimizers.excludeNames(optimizers, Set.of("grouping_sets")));
       tree = factory.parseQuery(exportPlan(engine, sql));
     }
     Set<String> aggregateNames =
@@ -132,7 +136,7 @@ final class QueryNormalizer implements AutoCloseable {
 
   @Override
   public void close() {
-    engine.disableOptimizers(Set.of());
+    engine.enableOnlyOptimizers(Optimizers.ALLOWED);
     inputsByStub
         .values()
         .forEach(

@@ -6,11 +6,13 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,7 +149,7 @@ class EngineGuardsTest {
   private static String queryGuardedRows(Engine engine, String sql) {
     String guardedSql = EngineGuards.rewriteSql(engine, sql);
     assertThat(engine.describeQuery(guardedSql)).isEqualTo(engine.describeQuery(sql));
-    engine.execute(EngineGuards.formatSettings(guardedSql, List.of()));
+    CteInliningGuard.enableSafeOptimizers(engine, guardedSql, Optimizers.ALLOWED);
     return queryRows(engine, guardedSql);
   }
 
@@ -156,6 +158,8 @@ class EngineGuardsTest {
   void avoidsDefect(String timeZone, String setupSql, String sql, String expectedRows) {
     try (Engine engine = openEngine(timeZone)) {
       engine.execute(setupSql);
+      engine.enableOnlyOptimizers(
+          Set.copyOf(engine.query("FROM duckdb_optimizers()", row -> row.getString(1))));
       String unguardedRows = queryRows(engine, sql);
       assertThat(queryGuardedRows(engine, sql)).as(sql).isEqualTo(expectedRows);
       assertThat(unguardedRows).as(OBSOLETE_MESSAGE + ": " + sql).isNotEqualTo(expectedRows);
