@@ -42,6 +42,7 @@ import picocli.CommandLine.Option;
       "Exit codes: 0 success; 1 failure; 2 invalid usage, query or input; 3 batches missing; 4 conflict; 5 commit outcome unknown; 6 verification mismatch; 7 a failure that repeating cannot fix."
     })
 public final class Main {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -111,7 +112,18 @@ public final class Main {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    return createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
+    CommandLine commandLine = createCommandLine(named.isEmpty() ? COMMANDS : named);
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        String message =
+            "Argument '%s' has U+FFFD, which replaces bytes that are not valid in the locale's character set %s. Set LC_ALL to an installed locale with the argument's encoding. In SQL, write U+FFFD itself as chr(65533)"
+                .formatted(argument, System.getProperty("sun.jnu.encoding"));
+        return new FailureReporter()
+            .handleParseException(
+                new CommandLine.ParameterException(commandLine, message), arguments);
+      }
+    }
+    return commandLine.execute(arguments);
   }
 
   static CommandLine createCommandLine() {

@@ -3,7 +3,9 @@ package dev.stagewrite.cli.common;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import picocli.CommandLine.Option;
 
 /**
@@ -28,6 +30,13 @@ public final class OutputOption {
     // UTF-8 whatever the locale is, because the JSON form is read by programs.
     System.out.writeBytes(
         (isJson() ? document + "\n" : TextRenderer.renderDocument(document)).getBytes(UTF_8));
-    System.out.flush();
+    if (System.out.checkError()) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "The command has run, but its result could not be written to standard output, whose disk is full or whose reader has exited%s",
+          document.has("jobId")
+              ? ". Repeat it only with --job-id " + document.path("jobId").asText()
+              : "");
+    }
   }
 }

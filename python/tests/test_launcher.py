@@ -1,0 +1,63 @@
+"""Arguments and output of bin/stagewrite, under the caller's locale and disk."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BASE_VARIABLES, PROJECT_DIRECTORY, run_command
+
+LAUNCHER = PROJECT_DIRECTORY / "bin/stagewrite"
+VARIABLES = {
+    name: value
+    for name, value in BASE_VARIABLES.items()
+    if not name.startswith(("LANG", "LC_"))
+}
+
+
+@pytest.fixture(scope="module")
+def query_command(tmp_path_factory):
+    table = tmp_path_factory.mktemp("launcher") / "table"
+    run_command("run", "--table", table, "--slots=1", "--sql", "SELECT 1 AS id")
+    return [LAUNCHER, "query", "--table", table, "--output=json", "--sql"]
+
+
+@pytest.mark.parametrize(
+    "locale",
+    [
+        {},
+        {"LANG": "xx_XX.UTF-8"},
+        {"LC_CTYPE": "UTF-8"},
+        {"LANG": "C.UTF-8", "LC_TIME": "xx_XX.UTF-8"},
+    ],
+)
+def test_keeps_non_ascii_argument(query_command, locale):
+    output = subprocess.check_output(
+        [*query_command, "SELECT 'Zürich €' AS label".encode()], env=VARIABLES | locale
+    )
+    assert json.loads(output)["rows"] == [{"label": "Zürich €"}]
+
+
+def test_refuses_argument_with_invalid_encoding(query_command):
+    process = subprocess.run(
+        [*query_command, "SELECT 'Zürich' AS label".encode("latin-1")],
+        env=VARIABLES,
+        capture_output=True,
+        check=False,
+    )
+    assert process.returncode == 2
+    assert b"U+FFFD" in process.stderr
+
+
+def test_fails_if_output_is_not_written(query_command):
+    with Path("/dev/full").open("wb") as full_device:
+        process = subprocess.run(
+            [*query_command, "FROM t"],
+            env=VARIABLES,
+            stdout=full_device,
+            stderr=subprocess.PIPE,
+            check=False,
+        )
+    assert process.returncode == 1
+    assert b"standard output" in process.stderr
