@@ -89,13 +89,20 @@ class Transport:
                 try:
                     response = self._pool.request(
                         "POST",
-                        f"{endpoint}/api/v1/{operation}",
+                        f"{endpoint}/api/v2/{operation}",
                         body=body,
                         timeout=timeout_seconds,
                         redirect=False,
                     )
                 except urllib3.exceptions.HTTPError as error:
                     errors[endpoint] = error
+                    continue
+                if response.status == HTTPStatus.NOT_FOUND:
+                    # A standby of an earlier release does not forward this API version.
+                    errors[endpoint] = InvalidInputError(
+                        "404 Not Found, so it is no coordinator of release 0.3.0 or "
+                        "later. Upgrade the coordinators before their clients"
+                    )
                     continue
                 self._has_reached_coordinator = True
                 if response.status >= HTTPStatus.BAD_GATEWAY:
@@ -123,6 +130,8 @@ class Transport:
                     "No coordinator has a trusted certificate; "
                     f"check tls_ca or STAGEWRITE_TLS_CA ({causes})"
                 )
+            if all(isinstance(error, InvalidInputError) for error in errors.values()):
+                raise InvalidInputError(causes)
         if elapsed_seconds < timeout_seconds:
             return
         message = f"No coordinator is available ({causes})"

@@ -2,17 +2,21 @@
 
 import logging
 import os
+import uuid
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from datetime import timedelta
+from typing import Any
 
 from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
-from stagewrite.errors import create_error
+from stagewrite.errors import StagewriteError, create_error
 from stagewrite.query import Query
 from stagewrite.responses import JobProfile, JobProgress, TableHistory, TableVersion
 
 _LOGGER = logging.getLogger("stagewrite")
+
+_Submission = Mapping[str, Any]
 
 
 class Client:
@@ -46,7 +50,7 @@ class Client:
             os.fspath(tls_ca or os.environ.get("STAGEWRITE_TLS_CA", "")) or None,
             failover_timeout,
         )
-        self._unfinished_submissions: dict[tuple[str, str], Mapping[str, object]] = {}
+        self._unfinished_submissions: dict[tuple[str, str], _Submission] = {}
 
     def run_job(
         self,
@@ -59,10 +63,15 @@ class Client:
         on_progress: Callable[[JobProgress], object] | None = None,
     ) -> JobProgress:
         """Submit a job and follow it, as `submit_job` and `follow_job` do."""
-        progress = self.submit_job(
-            query, job_id, should_commit=should_commit, should_restart=should_restart
+        submission = _create_submission(query, job_id, should_commit, should_restart)
+        # Another thread may submit the same job, so this call polls its own submission.
+        return self._await_end(
+            query.table,
+            _check_success(self._send_submission(submission)),
+            lambda: self._poll_submission(submission),
+            show_progress,
+            on_progress,
         )
-        return self._await_end(query.table, progress, show_progress, on_progress)
 
     def submit_job(
         self,
@@ -81,13 +90,11 @@ class Client:
             should_commit: False stages every batch, and leaves the job open.
             should_restart: Whether an open job is planned again on the current inputs.
         """
-        submission = {
-            **query.to_submission(job_id),
-            "shouldCommit": should_commit,
-            "shouldRestart": should_restart,
-        }
-        progress = self._call_job_operation("submit", submission, job_id)
-        if not progress.has_ended:
+        submission = _create_submission(query, job_id, should_commit, should_restart)
+        progress = self._send_submission(submission)
+        if progress.has_ended:
+            self._unfinished_submissions.pop((query.table, job_id), None)
+        else:
             self._unfinished_submissions[query.table, job_id] = submission
         return _check_success(progress)
 
@@ -106,22 +113,23 @@ class Client:
                 The default is to draw it on a terminal or in a notebook.
             on_progress: Receives each progress, about four times a second.
         """
-        progress = self.get_progress(table, job_id)
-        return self._await_end(table, progress, show_progress, on_progress)
+        submission = self._unfinished_submissions.get((table, job_id))
+        return self._await_end(
+            table,
+            self._poll_job(table, job_id, submission),
+            lambda: self._poll_job(table, job_id, submission),
+            show_progress,
+            on_progress,
+        )
 
     def get_progress(self, table: str, job_id: str) -> JobProgress:
         """Return a job's progress, after waiting up to 250 ms for the job to end.
 
-        A job of this client that a failover has lost is submitted again.
+        After `submit_job`, it describes that submission until it has reported its end,
+        and sends it again if a failover has lost it.
         """
-        key = {"table": table, "jobId": job_id}
-        progress = self._call_job_operation("progress", key, job_id)
         submission = self._unfinished_submissions.get((table, job_id))
-        if progress.phase == "NOT_RUNNING" and submission is not None:
-            progress = self._call_job_operation("submit", submission, job_id)
-        if progress.has_ended:
-            self._unfinished_submissions.pop((table, job_id), None)
-        return progress
+        return self._poll_job(table, job_id, submission)
 
     def abort_job(self, table: str, job_id: str) -> JobProgress:
         """Abort a job, and return its outcome: it has a `result` if it had committed."""
@@ -139,6 +147,41 @@ class Client:
         request = {"table": table}
         return self._transport.call_operation("history", request, TableHistory).versions
 
+    def _poll_job(
+        self, table: str, job_id: str, submission: _Submission | None
+    ) -> JobProgress:
+        if submission is None:
+            key = {"table": table, "jobId": job_id}
+            return self._call_job_operation("progress", key, job_id)
+        progress = self._poll_submission(submission)
+        if (
+            progress.has_ended
+            and self._unfinished_submissions.get((table, job_id)) is submission
+        ):
+            self._unfinished_submissions.pop((table, job_id), None)
+        return progress
+
+    def _send_submission(self, submission: _Submission) -> JobProgress:
+        job_id = submission["query"]["jobId"]
+        return self._call_job_operation("submit", submission, job_id)
+
+    def _poll_submission(self, submission: _Submission) -> JobProgress:
+        job_id = submission["query"]["jobId"]
+        key = {
+            "table": submission["query"]["table"],
+            "jobId": job_id,
+            "submissionId": submission["submissionId"],
+        }
+        progress = self._call_job_operation("progress", key, job_id)
+        if progress.phase == "NOT_RUNNING":
+            progress = self._send_submission(submission)
+        if progress.phase == "STAGED" and submission["shouldCommit"]:
+            raise StagewriteError(
+                f"Job {job_id!r} has phase=STAGED, but a commit was requested. "
+                "Repeat the submission"
+            )
+        return progress
+
     def _call_job_operation(
         self, operation: str, request: Mapping[str, object], job_id: str
     ) -> JobProgress:
@@ -148,6 +191,7 @@ class Client:
         self,
         table: str,
         progress: JobProgress,
+        poll_progress: Callable[[], JobProgress],
         show_progress: bool | None,
         on_progress: Callable[[JobProgress], object] | None,
     ) -> JobProgress:
@@ -160,7 +204,7 @@ class Client:
                         on_progress(progress)
                     if progress.has_ended:
                         return _check_success(progress)
-                    progress = self.get_progress(table, job_id)
+                    progress = poll_progress()
         except KeyboardInterrupt:
             _LOGGER.warning(
                 "The job continues on the cluster. To end it, call abort_job(%r, %r)",
@@ -168,6 +212,17 @@ class Client:
                 job_id,
             )
             raise
+
+
+def _create_submission(
+    query: Query, job_id: str, should_commit: bool, should_restart: bool
+) -> _Submission:
+    return {
+        **query.to_submission(job_id),
+        "shouldCommit": should_commit,
+        "shouldRestart": should_restart,
+        "submissionId": uuid.uuid4().hex,
+    }
 
 
 def _check_success(progress: JobProgress) -> JobProgress:

@@ -186,9 +186,15 @@ public record QueryRequest(
 
   /**
    * Refuses {@code where} or {@code keys} unless the mode takes it, and requires it if the mode
-   * does.
+   * does. Refuses {@code sql} and {@code inputs} in a mode that would ignore them.
    */
   public void checkMode() {
+    if ((mode == WriteMode.DELETE || mode == WriteMode.COMPACT)
+        && !(sql.isBlank() && inputs.isEmpty())) {
+      throw StagewriteException.ofInvalidInput(
+          "Mode %s takes neither sql nor inputs; select its rows with where",
+          mode.getOptionValue());
+    }
     if (keys.isEmpty() == (mode == WriteMode.UPSERT)) {
       throw StagewriteException.ofInvalidInput("--mode upsert and --key require each other");
     }

@@ -3,6 +3,8 @@ package dev.stagewrite.cli.job;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
@@ -69,8 +71,13 @@ public final class JobCommand {
       })
   void abortJob(@Mixin JobOption job, @Mixin OutputOption output) {
     Table table = job.openTable();
-    CommitResult result =
-        new JobStateMachine(table, job.getJobId()).abortJob("requested by 'job abort'").result();
+    JobStateMachine stateMachine = new JobStateMachine(table, job.getJobId());
+    if (stateMachine.findState().isEmpty()) {
+      // Only the coordinator knows of a job that is still being planned.
+      CoordinatorClient.fromVariables(System.getenv())
+          .ifPresent(client -> client.abortJob(new JobKey(table.getLocation(), job.getJobId())));
+    }
+    CommitResult result = stateMachine.abortJob("requested by 'job abort'").result();
     if (result != null) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,

@@ -1,7 +1,10 @@
 package dev.stagewrite.cluster.api;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.planner.QueryExplanation;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -13,7 +16,15 @@ public interface JobService {
   JobProgress submitJob(JobSubmission submission);
 
   /** Returns a job's progress, after waiting a short time for the job to end. */
-  JobProgress awaitProgress(JobKey key);
+  default JobProgress awaitProgress(JobKey key) {
+    return awaitSubmission(SubmissionKey.of(key, null));
+  }
+
+  /**
+   * Returns as {@link #awaitProgress} does, but never with the outcome of another submission. The
+   * phase is NOT_RUNNING if the coordinator does not know this one, which must then be resent.
+   */
+  JobProgress awaitSubmission(SubmissionKey key);
 
   /** Aborts a job unless it is committed, and returns its outcome. */
   JobProgress abortJob(JobKey key);
@@ -23,19 +34,30 @@ public interface JobService {
 
   /**
    * Submits a job, reports its progress until it ends, and returns its final progress or throws its
-   * failure.
+   * failure. Each call is a new submission, with a new id.
    */
-  default JobProgress runJob(JobSubmission submission, Consumer<JobProgress> listener) {
-    return awaitEnd(
-        submitJob(submission),
-        listener,
-        () -> {
-          JobProgress progress = awaitProgress(submission.toKey());
-          // The previous coordinator failed before it registered the job.
-          return progress.phase() == JobProgress.Phase.NOT_RUNNING
-              ? submitJob(submission)
-              : progress;
-        });
+  default JobProgress runJob(JobSubmission request, Consumer<JobProgress> listener) {
+    // Not a UUID, whose SecureRandom would add to the start-up time of every command.
+    JobSubmission submission =
+        request.withSubmissionId(Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    JobProgress outcome =
+        awaitEnd(
+            submitJob(submission),
+            listener,
+            () -> {
+              JobProgress progress = awaitSubmission(submission.toSubmissionKey());
+              return progress.phase() == JobProgress.Phase.NOT_RUNNING
+                  ? submitJob(submission)
+                  : progress;
+            });
+    if (submission.shouldCommit() && outcome.result() == null) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Job '%s' has phase=%s, but a commit was requested. Repeat the submission",
+          outcome.key().jobId(),
+          outcome.phase());
+    }
+    return outcome;
   }
 
   /** Follows a job that another client submitted, as {@link #runJob} does. */

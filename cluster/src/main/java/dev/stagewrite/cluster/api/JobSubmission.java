@@ -2,8 +2,10 @@ package dev.stagewrite.cluster.api;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.QueryRequest;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job to run.
@@ -11,6 +13,7 @@ import java.util.Objects;
  * @param shouldCommit false to stage every batch and leave the job open for a later commit
  * @param shouldRestart whether an open job with this id gets a new plan
  * @param priority a job with a higher number takes slots first, and preempts others
+ * @param submissionId a random text that only the resends of this submission share
  */
 public record JobSubmission(
     QueryRequest query,
@@ -18,17 +21,25 @@ public record JobSubmission(
     InjectedFaults faults,
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean shouldRestart,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int priority,
-    JobLimits limits) {
+    JobLimits limits,
+    @Nullable String submissionId) {
+  private static final int MAXIMUM_ID_LENGTH = 64;
+
   /** Refuses a request that lacks its query. */
   public JobSubmission {
     Objects.requireNonNull(query, "query is missing");
     faults = Objects.requireNonNullElse(faults, InjectedFaults.NONE);
     limits = Objects.requireNonNullElse(limits, JobLimits.NONE);
+    if (submissionId != null
+        && (submissionId.isEmpty() || submissionId.length() > MAXIMUM_ID_LENGTH)) {
+      throw StagewriteException.ofInvalidInput(
+          "submissionId has length=%d; expected 1 to %d", submissionId.length(), MAXIMUM_ID_LENGTH);
+    }
   }
 
   /** Creates a submission with the default priority and limits, which resumes an open job. */
   public JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFaults faults) {
-    this(query, shouldCommit, faults, false, 0, JobLimits.NONE);
+    this(query, shouldCommit, faults, false, 0, JobLimits.NONE, null);
   }
 
   /** Creates a submission that commits, with injected replays and zombies. */
@@ -43,17 +54,29 @@ public record JobSubmission(
 
   /** Returns a copy with another {@code shouldRestart}. */
   public JobSubmission withRestart(boolean value) {
-    return new JobSubmission(query, shouldCommit, faults, value, priority, limits);
+    return new JobSubmission(query, shouldCommit, faults, value, priority, limits, submissionId);
   }
 
   /** Returns a copy with another {@code priority}. */
   public JobSubmission withPriority(int value) {
-    return new JobSubmission(query, shouldCommit, faults, shouldRestart, value, limits);
+    return new JobSubmission(
+        query, shouldCommit, faults, shouldRestart, value, limits, submissionId);
   }
 
   /** Returns a copy with other {@code limits}. */
   public JobSubmission withLimits(JobLimits value) {
-    return new JobSubmission(query, shouldCommit, faults, shouldRestart, priority, value);
+    return new JobSubmission(
+        query, shouldCommit, faults, shouldRestart, priority, value, submissionId);
+  }
+
+  /** Returns a copy with another {@code submissionId}. */
+  public JobSubmission withSubmissionId(String value) {
+    return new JobSubmission(query, shouldCommit, faults, shouldRestart, priority, limits, value);
+  }
+
+  /** Returns the key with which a client polls this submission. */
+  public SubmissionKey toSubmissionKey() {
+    return SubmissionKey.of(toKey(), submissionId);
   }
 
   /** Returns the key of the job. */

@@ -6,6 +6,7 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
@@ -140,8 +141,16 @@ public final class Coordinator
   }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) {
-    return callManager(current -> current.awaitProgress(key));
+  public JobProgress awaitSubmission(SubmissionKey key) {
+    return callManager(current -> current.awaitSubmission(key));
+  }
+
+  /**
+   * Returns as {@link #awaitSubmission} does. A client that sends no {@code submissionId} can learn
+   * of its refusal only here, so that refusal precedes the outcome of the stored job.
+   */
+  public JobProgress awaitProgressOrRefusal(SubmissionKey key) {
+    return callManager(current -> current.awaitProgressOrRefusal(key));
   }
 
   @Override

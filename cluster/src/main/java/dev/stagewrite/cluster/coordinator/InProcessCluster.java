@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -47,8 +48,8 @@ public final class InProcessCluster implements JobService, AutoCloseable {
   }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) {
-    return manager.awaitProgress(key);
+  public JobProgress awaitSubmission(SubmissionKey key) {
+    return manager.awaitSubmission(key);
   }
 
   @Override

@@ -1,18 +1,25 @@
 package dev.stagewrite.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.StateReconciler;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a successor needs to continue a job, beside the job's own plan and records.
@@ -21,6 +28,8 @@ import java.util.TreeMap;
  * @param dispatchedCounts the leading batches of each stage that had been assigned, by stage index
  * @param exchangeSizeBytes the exchange data that had been staged
  * @param unfinishedRecoveryCount the consecutive coordinators that stopped while loading the job
+ * @param submissionIds the latest submissions whose clients get this job's outcome
+ * @param planId the plan that those submissions were running; null if it is not recorded
  */
 record JobEntry(
     JobKey key,
@@ -32,7 +41,13 @@ record JobEntry(
     long submittedAtMillis,
     Map<Integer, Integer> dispatchedCounts,
     long exchangeSizeBytes,
-    int unfinishedRecoveryCount) {
+    int unfinishedRecoveryCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> submissionIds,
+    @Nullable String planId) {
+  JobEntry {
+    submissionIds = Objects.requireNonNullElse(submissionIds, List.of());
+  }
+
   static JobEntry of(JobSubmission submission, long nowMillis) {
     return new JobEntry(
         submission.toKey(),
@@ -44,7 +59,9 @@ record JobEntry(
         nowMillis,
         Map.of(),
         0,
-        0);
+        0,
+        List.of(),
+        null);
   }
 
   static void upgradeVersion1(ObjectNode entry) {
@@ -68,7 +85,9 @@ record JobEntry(
         submittedAtMillis,
         counts,
         sizeBytes,
-        unfinishedRecoveryCount);
+        unfinishedRecoveryCount,
+        submissionIds,
+        planId);
   }
 
   JobEntry withUnfinishedRecoveryCount(int count) {
@@ -82,7 +101,31 @@ record JobEntry(
         submittedAtMillis,
         dispatchedCounts,
         exchangeSizeBytes,
-        count);
+        count,
+        submissionIds,
+        planId);
+  }
+
+  JobEntry withSubmissions(List<String> ids, @Nullable String currentPlanId) {
+    return new JobEntry(
+        key,
+        optionsHash,
+        shouldCommit,
+        faults,
+        priority,
+        limits,
+        submittedAtMillis,
+        dispatchedCounts,
+        exchangeSizeBytes,
+        unfinishedRecoveryCount,
+        ids,
+        currentPlanId);
+  }
+
+  /** Returns false if {@code stored} is the state of another job with this id, as after a drop. */
+  boolean hasOptionsOf(JobState stored) {
+    return stored.optionsHash().equals(optionsHash)
+        || stored.optionsHash().equals(StateReconciler.UNKNOWN);
   }
 
   /** Returns the reason for aborting a job that has passed one of its limits. */
@@ -108,6 +151,15 @@ record JobEntry(
   /** Returns whether {@code other} differs only in that it commits what this submission stages. */
   boolean isCommittedBy(JobEntry other) {
     return other.optionsHash.equals(optionsHash) && other.shouldCommit && !shouldCommit;
+  }
+
+  /** Refuses {@code other}, which has the id of a submission of this job, unless it is a resend. */
+  void checkResend(JobEntry other, SubmissionKey submission) {
+    if (!other.optionsHash.equals(optionsHash) || isCommittedBy(other)) {
+      throw StagewriteException.ofInvalidInput(
+          "submissionId=%s of job '%s' was used with other options. Use a new id for each submission",
+          submission.submissionId(), key.jobId());
+    }
   }
 
   /** Refuses a submission that differs from this one. */

@@ -1,11 +1,11 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.JobSchedule;
@@ -13,10 +13,9 @@ import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
@@ -54,6 +53,8 @@ final class JobManager implements JobService {
   private static final int LOADER_THREAD_COUNT = 8;
   private final TermContext context;
   private final Executor planners;
+  private final OutcomeReader outcomes;
+  private final SubmissionIndex submissions = new SubmissionIndex();
   private volatile boolean isStopped;
 
   /** In the order of submission. */
@@ -80,6 +81,7 @@ final class JobManager implements JobService {
                     () ->
                         Optional.ofNullable(jobs.get(key))
                             .ifPresent(ManagedJob::countZombieWrite)));
+    this.outcomes = new OutcomeReader(environment);
     this.planners = tasks.createExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
     this.context =
         new TermContext(
@@ -118,6 +120,9 @@ final class JobManager implements JobService {
             .toList()) {
       ManagedJob job = new ManagedJob(context, entry, LifecycleState.LOADING);
       jobs.put(entry.key(), job);
+      entry
+          .submissionIds()
+          .forEach(id -> submissions.addSubmission(SubmissionKey.of(entry.key(), id), job));
       (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::recoverJob);
     }
     context.history().restoreHistory(registry);
@@ -127,123 +132,155 @@ final class JobManager implements JobService {
   @Override
   public JobProgress submitJob(JobSubmission submission) {
     ManagedJob job = findOrStartJob(submission);
-    JobProgress progress = job.awaitProgress(POLL_TIMEOUT);
-    if (progress.hasEnded() && job.getState() == LifecycleState.REFUSED) {
-      // A refused submission must not hide an earlier job with the same id.
-      jobs.remove(submission.toKey(), job);
+    SubmissionKey key = submission.toSubmissionKey();
+    if (key.submissionId() != null && submissions.findJob(key).isEmpty()) {
+      // It waits for a job that is being loaded. The next poll makes the client resend it.
+      job.awaitProgress(POLL_TIMEOUT);
+      return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
     }
-    return detectRollback(progress, true);
+    return awaitOwnOutcome(job);
   }
 
   private ManagedJob findOrStartJob(JobSubmission submission) {
     JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
+    SubmissionKey key = submission.toSubmissionKey();
     int slotCount = countSlots();
     synchronized (jobs) {
+      ManagedJob resent = submissions.findJob(key).orElse(null);
+      if (resent != null) {
+        resent.getEntry().checkResend(entry, key);
+        return resent;
+      }
       ManagedJob existing = jobs.get(entry.key());
-      if (existing != null && existing.getState().isActive()) {
-        boolean isOpening = existing.getState() == LifecycleState.OPENING;
-        // A successor can resume a job that its predecessor has already reported as staged.
-        if (isOpening || !existing.getEntry().isCommittedBy(entry)) {
-          existing.getEntry().checkSameSubmission(entry);
-          // A restart that finds its job being planned is a resent request.
-          if (!submission.shouldRestart() || isOpening) {
-            return existing;
-          }
+      ManagedJob replaced = existing != null && existing.getState().isActive() ? existing : null;
+      if (replaced == null) {
+        checkRunningJobLimit(entry.key());
+      } else if (shouldAttach(replaced, entry, submission.shouldRestart())) {
+        // A job that is being loaded may have been committed before this submission.
+        if (replaced.getState() != LifecycleState.LOADING) {
+          submissions.addSubmission(key, replaced);
         }
-        existing.stopJob();
-      } else if (jobs.values().stream()
-              .map(ManagedJob::getState)
-              .filter(state -> state.isActive() && state != LifecycleState.LOADING)
-              .count()
-          >= RUNNING_JOB_LIMIT) {
-        throw StagewriteException.of(
-            ErrorCode.FAILURE,
-            "Job '%s' was refused: the cluster already runs its limit of %d jobs",
-            entry.key().jobId(),
-            RUNNING_JOB_LIMIT);
+        return replaced;
       }
       ManagedJob created = new ManagedJob(context, entry, LifecycleState.OPENING);
       jobs.remove(entry.key());
       jobs.put(entry.key(), created);
+      submissions.addSubmission(key, created);
+      if (replaced != null) {
+        replaced.stopJob();
+        if (replaced.getState() == LifecycleState.STOPPED) {
+          submissions.transferSubmissions(replaced, created);
+        }
+      }
       evictEndedJobs();
       if (isStopped) {
         created.stopJob();
       } else {
-        planners.execute(() -> created.openJob(submission, slotCount));
+        created.scheduleOpening(planners, existing, submission, slotCount);
       }
       return created;
     }
   }
 
-  @Override
-  public JobProgress awaitProgress(JobKey key) {
-    ManagedJob job = jobs.get(key);
-    boolean wasActive = job != null && job.getState().isActive();
-    return detectRollback(findProgress(key), wasActive);
+  /** Returns false if the submission of {@code entry} replaces {@code active}, or refuses it. */
+  private static boolean shouldAttach(ManagedJob active, JobEntry entry, boolean shouldRestart) {
+    // A successor can resume a job that its predecessor has already reported as staged.
+    if (active.getEntry().isCommittedBy(entry)
+        && (shouldRestart || active.getState() != LifecycleState.OPENING)) {
+      return false;
+    }
+    active.getEntry().checkSameSubmission(entry);
+    return !shouldRestart;
   }
 
-  /**
-   * The commit stands whatever this read finds, so an unavailable store leaves it COMMITTED.
-   *
-   * @param wasActive whether the job was active on this coordinator during the current request
-   */
-  private JobProgress detectRollback(JobProgress progress, boolean wasActive) {
-    CommitResult result = progress.result();
+  private void checkRunningJobLimit(JobKey key) {
+    if (listJobs().stream()
+            .map(ManagedJob::getState)
+            .filter(state -> state.isActive() && state != LifecycleState.LOADING)
+            .count()
+        >= RUNNING_JOB_LIMIT) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Job '%s' was refused: the cluster already runs its limit of %d jobs",
+          key.jobId(),
+          RUNNING_JOB_LIMIT);
+    }
+  }
+
+  @Override
+  public JobProgress awaitSubmission(SubmissionKey key) {
+    return key.submissionId() == null
+        ? awaitJobOutcome(key.toJobKey())
+        : submissions
+            .findJob(key)
+            .map(this::awaitOwnOutcome)
+            .orElseGet(() -> OutcomeReader.describeAbsence(key.toJobKey()));
+  }
+
+  JobProgress awaitProgressOrRefusal(SubmissionKey key) {
+    ManagedJob job = jobs.get(key.toJobKey());
+    if (key.submissionId() != null || job == null || !submissions.listIds(job).isEmpty()) {
+      return awaitSubmission(key);
+    }
+    if (job.getState() == LifecycleState.OPENING || job.getState() == LifecycleState.REFUSED) {
+      return awaitOwnOutcome(job);
+    }
+    JobProgress progress = awaitSubmission(key);
+    // NOT_RUNNING would make the client create a dropped table again.
+    return progress.phase() == JobProgress.Phase.NOT_RUNNING
+            && job.getState() == LifecycleState.ENDED
+        ? progress.withPhase(JobProgress.Phase.FAILED, ManagedJob.describeDeletion(job.getKey()))
+        : progress;
+  }
+
+  /** Answers a client that submitted {@code job}, or attached to it. */
+  private JobProgress awaitOwnOutcome(ManagedJob job) {
+    return awaitOutcome(job)
+        .orElseGet(
+            () ->
+                JobProgress.ofEmpty(
+                    job.getKey(),
+                    JobProgress.Phase.FAILED,
+                    ManagedJob.describeDeletion(job.getKey())));
+  }
+
+  /** Answers a client that asks for whichever job has the id. */
+  private JobProgress awaitJobOutcome(JobKey key) {
+    ManagedJob job = jobs.get(key);
+    if (job == null || (job.getState() == LifecycleState.STOPPED && !isStopped)) {
+      return outcomes.readJobOutcome(key);
+    }
+    return awaitOutcome(job)
+        // A refused submission must not hide an earlier job with the same id.
+        .filter(
+            progress ->
+                !progress.hasEnded()
+                    || job.getState() != LifecycleState.REFUSED
+                    || outcomes.findState(key).isEmpty())
+        .orElseGet(() -> outcomes.readJobOutcome(key));
+  }
+
+  /** Returns empty if {@code job} has ended, and the store no longer has it. */
+  private Optional<JobProgress> awaitOutcome(ManagedJob job) {
+    boolean wasActive = job.getState().isActive();
+    JobProgress progress = job.awaitProgress(POLL_TIMEOUT);
     // A latency means that this coordinator committed the job. If it did so during the current
     // request, the waiting client is answered without a read of the table.
-    if (result == null || (wasActive && progress.commitLatencyMillis() > 0)) {
-      return progress;
+    if (!progress.hasEnded() || (wasActive && progress.commitLatencyMillis() > 0)) {
+      return Optional.of(progress);
     }
-    try {
-      return Table.at(context.environment(), progress.key().table())
-              .loadHead()
-              .isRolledBack(result.version())
-          ? progress.withPhase(JobProgress.Phase.ROLLED_BACK, null)
-          : progress;
-    } catch (StagewriteException e) {
-      return progress;
+    if (OutcomeReader.isJobOpen(progress) && (!job.deregisterJob() || isStopped)) {
+      throw StagewriteException.of(
+          ErrorCode.STORE_UNAVAILABLE,
+          "Job '%s' continues on the next active coordinator",
+          job.getKey().jobId());
     }
-  }
-
-  private JobProgress findProgress(JobKey key) {
-    ManagedJob job = jobs.get(key);
-    JobProgress known = job == null ? null : job.awaitProgress(POLL_TIMEOUT);
-    // Another process can still end a job that is staged, or that stopped after it was opened.
-    if (job != null
-        && known != null
-        && (!known.hasEnded()
-            || known.result() != null
-            || job.getState() == LifecycleState.REFUSED)) {
-      return known;
+    if (job.getState() == LifecycleState.REFUSED) {
+      return Optional.of(progress);
     }
-    JobProgress progress =
-        known != null
-            ? known
-            : JobProgress.ofEmpty(
-                key,
-                JobProgress.Phase.NOT_RUNNING,
-                new Failure(
-                    ErrorCode.INVALID_INPUT,
-                    "Job '"
-                        + key.jobId()
-                        + "' of table "
-                        + key.table()
-                        + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
-    Table table = Table.at(context.environment(), key.table());
-    try {
-      return new JobStateMachine(table, key.jobId())
-          .findState()
-          .flatMap(existing -> new JobInspector(table).findOutcome(key.jobId()))
-          .map(progress::withOutcome)
-          .orElse(progress);
-    } catch (StagewriteException e) {
-      // Any other code would tell the client that nothing was published.
-      Failure failure = progress.failure();
-      if (failure != null && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        return progress;
-      }
-      throw e;
-    }
+    return wasActive && progress.result() != null
+        ? Optional.of(outcomes.detectRollback(progress))
+        : outcomes.refreshOutcome(job.getEntry(), progress);
   }
 
   @Override
@@ -258,13 +295,14 @@ final class JobManager implements JobService {
             listJobs().stream()
                 .filter(
                     job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
-                .map(ManagedJob::getEntry)
+                .map(job -> job.createRegistryEntry(submissions.listIds(job)))
                 .toList(),
             context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT));
   }
 
   List<JobStatus> getJobStatuses() {
-    List<ManagedJob> known = listJobs();
+    List<ManagedJob> known =
+        listJobs().stream().filter(job -> job.getState() != LifecycleState.STOPPED).toList();
     Set<JobKey> keys = known.stream().map(ManagedJob::getKey).collect(Collectors.toSet());
     return Stream.concat(
             context.history().listStatuses().stream()
@@ -284,21 +322,23 @@ final class JobManager implements JobService {
   @Override
   public JobProgress abortJob(JobKey key) {
     ManagedJob job = jobs.get(key);
+    Table table = Table.at(context.environment(), key.table());
+    String reason = "a client requested it";
     if (job != null && job.getState() == LifecycleState.OPENING) {
-      // The job has no state yet. This code makes the client repeat its request.
-      throw StagewriteException.of(
-          ErrorCode.STORE_UNAVAILABLE, "Job '%s' is still being planned", key.jobId());
+      new JobOpener(table).abortUnopenedJob(key.jobId(), job.getEntry().optionsHash(), reason);
     }
-    JobState state =
-        new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId())
-            .abortJob("a client requested it");
-    if (job != null && job.getState().isActive()) {
+    JobState state = new JobStateMachine(table, key.jobId()).abortJob(reason);
+    // A submission that is being opened finds a commit itself, after comparing the options.
+    if (job != null
+        && job.getState().isActive()
+        && (state.result() == null
+            || (job.getState() != LifecycleState.OPENING && job.getEntry().hasOptionsOf(state)))) {
       job.endJob(job.getProgress().withOutcome(state));
     } else {
       context.cleaner().scheduleCleanup(key);
     }
-    return detectRollback(
-        JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state), false);
+    return outcomes.detectRollback(
+        JobProgress.ofEmpty(key, JobProgress.Phase.FAILED, null).withOutcome(state));
   }
 
   /** Stores the profiles and runs the cleanups that are due, in the calling thread. */

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -50,6 +52,13 @@ final class ManagedJob implements StageTracker.Owner {
   private volatile LifecycleState state;
   private volatile JobEntry entry;
   private int reloadCount;
+
+  /** Whether the stored registry may have an entry of this job, or of one that it replaced. */
+  private volatile boolean mayBeRegistered;
+
+  /** Completes once no planner works for this submission, or for an earlier one of the job. */
+  private volatile CompletableFuture<Void> opening = CompletableFuture.completedFuture(null);
+
   private volatile List<String> warnings = List.of();
 
   /** Present in REGISTERING, RUNNING and COMMITTING. */
@@ -64,12 +73,34 @@ final class ManagedJob implements StageTracker.Owner {
     this.key = entry.key();
     this.entry = entry;
     this.state = state;
+    this.mayBeRegistered = state == LifecycleState.LOADING;
     this.startNanos = context.tasks().getNanos();
   }
 
+  /**
+   * Opens the job on {@code planners} after {@code previous} has been opened, whose plan could
+   * otherwise replace this one.
+   */
+  void scheduleOpening(
+      Executor planners, @Nullable ManagedJob previous, JobSubmission submission, int slotCount) {
+    mayBeRegistered = previous != null && previous.mayBeRegistered;
+    opening =
+        (previous == null ? opening : previous.opening)
+            .handleAsync(
+                (unused, failure) -> {
+                  openJob(submission, slotCount);
+                  return null;
+                },
+                planners);
+  }
+
   /** Plans or resumes the job. A new job is registered after its first batches were dispatched. */
-  void openJob(JobSubmission submission, int slotCount) {
+  private void openJob(JobSubmission submission, int slotCount) {
     try {
+      // A successor must not resume the plan that a restart replaces.
+      if (state != LifecycleState.OPENING || (submission.shouldRestart() && !deregisterJob())) {
+        return;
+      }
       QueryJobOpener.Result result = context.backend().openJob(submission, slotCount);
       warnings = result.warnings();
       Job job = result.opened().job();
@@ -85,6 +116,18 @@ final class ManagedJob implements StageTracker.Owner {
     } catch (RuntimeException | Error e) {
       endWithFailure(Failure.of(e));
     }
+  }
+
+  /**
+   * Removes the entry of a job that is being opened or has ended from the stored registry. Returns
+   * false if the lease was lost, so that a successor may continue the job.
+   */
+  boolean deregisterJob() {
+    if (mayBeRegistered && !context.saveRegistry().getAsBoolean()) {
+      return false;
+    }
+    mayBeRegistered = false;
+    return true;
   }
 
   private void registerJob() {
@@ -133,13 +176,23 @@ final class ManagedJob implements StageTracker.Owner {
   private void loadJob() {
     Table table = Table.at(context.environment(), key.table());
     JobState stored = new JobStateMachine(table, key.jobId()).resolveState().state();
-    if (stored.hasEnded()) {
+    String planId = entry.planId();
+    if (!entry.hasOptionsOf(stored)
+        || (planId != null && !stored.hasEnded() && !planId.equals(stored.planId()))) {
+      releaseReplacedJob();
+    } else if (stored.hasEnded()) {
       endJob(getProgress().withOutcome(stored));
     } else {
       startTracker(
           new StageTracker(context, entry, Job.load(table, key.jobId(), stored), false, this),
           LifecycleState.RUNNING);
     }
+  }
+
+  /** A client that still waits resends its submission, which is then compared with that job. */
+  private void releaseReplacedJob() {
+    LOGGER.warn("{} is not continued: another process has replaced it", key.formatLogFields());
+    stopJob();
   }
 
   private void startTracker(StageTracker started, LifecycleState nextState) {
@@ -171,7 +224,14 @@ final class ManagedJob implements StageTracker.Owner {
   }
 
   private void checkJob(StageTracker current) {
-    if (!abortIfOverLimit(current) && state != LifecycleState.COMMITTING) {
+    if (abortIfOverLimit(current)) {
+      return;
+    }
+    // The committer reports its own commit, but does not notice an abort while a check runs.
+    if (state != LifecycleState.COMMITTING
+        || findStoredState(current)
+            .filter(stored -> stored.status() == JobState.Status.ABORTED)
+            .isPresent()) {
       followStoredState(current);
     }
   }
@@ -184,20 +244,23 @@ final class ManagedJob implements StageTracker.Owner {
     return reason.isPresent();
   }
 
+  private static Optional<JobState> findStoredState(StageTracker current) {
+    return current.job.getStateMachine().findState().map(JobStateMachine.Observation::state);
+  }
+
+  static Failure describeDeletion(JobKey key) {
+    return new Failure(
+        ErrorCode.FAILURE,
+        "The state of job '" + key.jobId() + "' was deleted from " + key.table());
+  }
+
   /** Returns whether the job has ended or restarted in the store, and then follows it. */
   private boolean followStoredState(StageTracker current) {
-    JobState stored =
-        current
-            .job
-            .getStateMachine()
-            .findState()
-            .map(JobStateMachine.Observation::state)
-            .orElse(null);
+    JobState stored = findStoredState(current).orElse(null);
     if (stored == null) {
-      endWithFailure(
-          new Failure(
-              ErrorCode.FAILURE,
-              "The state of job '" + key.jobId() + "' was deleted from " + key.table()));
+      endWithFailure(describeDeletion(key));
+    } else if (!entry.hasOptionsOf(stored)) {
+      releaseReplacedJob();
     } else if (stored.hasEnded()) {
       endJob(getProgress().withOutcome(stored));
     } else if (current.job.isCurrent(stored)) {
@@ -220,7 +283,7 @@ final class ManagedJob implements StageTracker.Owner {
                   + RELOAD_LIMIT
                   + " restarts of stages whose exchange data was lost"));
     } else if (isUsing(current) && changeState(LifecycleState.LOADING, null)) {
-      entry = current.updateEntry(entry);
+      entry = current.updateEntry(entry).withSubmissions(List.of(), restartedState.planId());
       LOGGER.info("{} has a new plan or new generations", key.formatLogFields());
       context.runAsync(this::recoverJob);
       context.runAsync(() -> current.releaseReplacedStages(restartedState));
@@ -253,7 +316,7 @@ final class ManagedJob implements StageTracker.Owner {
                         ErrorCode.FAILURE, "Job '%s' has stopped", key.jobId());
                   }
                 }));
-    current.runStep(
+    Runnable commit =
         () -> {
           if (abortIfOverLimit(current)) {
             return;
@@ -268,9 +331,13 @@ final class ManagedJob implements StageTracker.Owner {
                     result -> announceResult(current, result, commitStartNanos));
           } else {
             current.committer.checkVersion();
-            endJob(getProgress().withPhase(JobProgress.Phase.STAGED, null));
+            if (!followStoredState(current)) {
+              endJob(getProgress().withPhase(JobProgress.Phase.STAGED, null));
+            }
           }
-        });
+        };
+    // The caller may be one of the planner or loader threads, which a check's own job needs.
+    context.runAsync(() -> current.runStep(commit));
   }
 
   private void announceResult(StageTracker current, CommitResult result, long commitStartNanos) {
@@ -351,9 +418,13 @@ final class ManagedJob implements StageTracker.Owner {
     StageTracker previous = tracker;
     state = nextState;
     tracker = nextTracker;
+    if (nextState.isActive()) {
+      mayBeRegistered = true;
+    }
     if (previous == null && nextTracker != null) {
       nextTracker.addSchedule();
     } else if (previous != null && nextTracker == null) {
+      previous.committer.cancelCommit();
       previous.removeSchedule(finalStatus != null && finalStatus.progress().failure() == null);
     }
     if (!nextState.isActive()) {
@@ -370,10 +441,19 @@ final class ManagedJob implements StageTracker.Owner {
     return key;
   }
 
-  /** Returns what a successor needs to continue the job. */
   JobEntry getEntry() {
+    return entry;
+  }
+
+  /**
+   * Returns what a successor needs to continue the job. Without {@code submissionIds} it has no
+   * property that a standby of 0.2.0 refuses.
+   */
+  JobEntry createRegistryEntry(List<String> submissionIds) {
     StageTracker current = tracker;
-    return current == null ? entry : current.updateEntry(entry);
+    JobEntry updated = current == null ? entry : current.updateEntry(entry);
+    String planId = current == null ? updated.planId() : current.job.getPlanId();
+    return updated.withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId);
   }
 
   void countZombieWrite() {

@@ -19,7 +19,13 @@ final class Authenticator implements Handler<RoutingContext> {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
   private static final Set<String> READ_ONLY_OPERATIONS =
-      Set.of("/api/v1/progress", "/api/v1/profile", "/api/v1/history");
+      Set.of(
+          "/api/v1/progress",
+          "/api/v1/profile",
+          "/api/v1/history",
+          "/api/v2/progress",
+          "/api/v2/profile",
+          "/api/v2/history");
 
   private final ServerSettings settings;
 

@@ -6,6 +6,7 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
@@ -76,8 +77,8 @@ public final class CoordinatorClient implements JobService {
   }
 
   @Override
-  public JobProgress awaitProgress(JobKey key) {
-    return callActive("progress", key, JobProgress.class, Duration.ZERO, key);
+  public JobProgress awaitSubmission(SubmissionKey key) {
+    return callActive("progress", key, JobProgress.class, Duration.ZERO, key.toJobKey());
   }
 
   @Override
@@ -115,21 +116,32 @@ public final class CoordinatorClient implements JobService {
       boolean hasTimedOut = false;
       boolean hasStandbyAnswered = false;
       int untrustedCount = 0;
+      boolean isVersionUnknown = false;
       int firstIndex = activeIndex;
       for (int offset = 0; offset < access.endpoints().size(); offset++) {
         int index = (firstIndex + offset) % access.endpoints().size();
         URI endpoint = access.endpoints().get(index);
         boolean isConnected = false;
+        boolean wasSentEarlier = mayHaveBeenSent;
         try {
           HttpURLConnection connection =
-              openConnection(endpoint.resolve("/api/v1/" + operation), timeout, processingTimeout);
+              openConnection(endpoint.resolve("/api/v2/" + operation), timeout, processingTimeout);
           isConnected = true;
           mayHaveBeenSent = true;
           byte[] response = exchangeBodies(connection, body);
-          hasReachedCoordinator = true;
+          hasReachedCoordinator |= connection.getResponseCode() != HttpURLConnection.HTTP_NOT_FOUND;
           if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
             activeIndex = index;
             return Json.decodeValue(response, responseType);
+          }
+          if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+            // A standby of an earlier release does not forward this version of the API.
+            isVersionUnknown = true;
+            mayHaveBeenSent = wasSentEarlier;
+            errors.add(
+                endpoint
+                    + " answered 404 Not Found, so it is no coordinator of release 0.3.0 or later. Upgrade the coordinators before their clients, and check STAGEWRITE_COORDINATORS");
+            continue;
           }
           if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) {
             throw decodeFailure(connection, response);
@@ -153,7 +165,7 @@ public final class CoordinatorClient implements JobService {
               endpoint + ": " + e + (wasClosed ? ClusterAccess.suggestScheme(endpoint) : ""));
         }
       }
-      if (untrustedCount == access.endpoints().size() && !mayHaveBeenSent) {
+      if ((isVersionUnknown || untrustedCount == access.endpoints().size()) && !mayHaveBeenSent) {
         throw new StagewriteException(ErrorCode.INVALID_INPUT, String.join("; ", errors), null);
       }
       Duration retryTimeout =

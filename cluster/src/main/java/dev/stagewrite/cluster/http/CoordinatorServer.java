@@ -61,10 +61,14 @@ public final class CoordinatorServer implements AutoCloseable {
         "submit",
         FORWARDED_POLL_TIMEOUT,
         body -> coordinator.submitJob(RequestDecoder.decodeSubmission(body)));
-    addOperation(
-        "progress",
+    addRoute(
+        "/api/v1/progress",
         FORWARDED_POLL_TIMEOUT,
-        body -> coordinator.awaitProgress(RequestDecoder.decodeKey(body)));
+        body -> coordinator.awaitProgressOrRefusal(RequestDecoder.decodeSubmissionKey(body)));
+    addRoute(
+        "/api/v2/progress",
+        FORWARDED_POLL_TIMEOUT,
+        body -> coordinator.awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));
     addOperation(
         "explain",
         CoordinatorClient.EXPLAIN_TIMEOUT,
@@ -139,9 +143,15 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private void addOperation(
       String name, Duration forwardedTimeout, Function<byte[], Object> operation) {
+    addRoute("/api/v1/" + name, forwardedTimeout, operation);
+    addRoute("/api/v2/" + name, forwardedTimeout, operation);
+  }
+
+  private void addRoute(
+      String path, Duration forwardedTimeout, Function<byte[], Object> operation) {
     server
         .getRouter()
-        .post("/api/v1/" + name)
+        .post(path)
         .handler(BodyHandler.create(false).setBodyLimit(BODY_LIMIT_BYTES))
         .handler(
             context -> {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -47,6 +48,11 @@ final class RequestDecoder {
     return new JobKey(normalizeLocation(key.table().uri()), key.jobId());
   }
 
+  static SubmissionKey decodeSubmissionKey(byte[] body) {
+    SubmissionKey key = convertTree(Json.decodeValue(body, ObjectNode.class), SubmissionKey.class);
+    return new SubmissionKey(normalizeLocation(key.table().uri()), key.jobId(), key.submissionId());
+  }
+
   static Location decodeTable(byte[] body) {
     return normalizeLocation(
         convertTree(Json.decodeValue(body, ObjectNode.class), TableRequest.class).table());
@@ -63,7 +69,7 @@ final class RequestDecoder {
     query.put("table", table.uri());
     for (JsonNode locations : query.path("inputs")) {
       for (int index = 0; locations instanceof ArrayNode array && index < array.size(); index++) {
-        array.set(index, normalizeLocation(array.get(index).asText()).uri());
+        array.set(index, Location.parseInput(new Location(array.get(index).asText()).uri()).uri());
       }
     }
     Json.MAPPER

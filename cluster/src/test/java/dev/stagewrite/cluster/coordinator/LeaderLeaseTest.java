@@ -96,7 +96,9 @@ class LeaderLeaseTest {
                 0,
                 Map.of(0, 7),
                 0,
-                0));
+                0,
+                List.of(),
+                null));
   }
 
   @ParameterizedTest

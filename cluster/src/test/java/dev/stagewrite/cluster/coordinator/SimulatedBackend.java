@@ -136,7 +136,11 @@ final class SimulatedBackend implements JobBackend {
     String jobId = submission.query().jobId();
 
     JobOpener opener = new JobOpener(table, TestTable.RANGE_SIZE, Duration.ofDays(7));
-    JobOpener.OpenedJob opened = opener.openDerivedJob(jobId, Map.of(), planner);
+    Map<String, String> options = submission.query().toOptions();
+    JobOpener.OpenedJob opened =
+        submission.shouldRestart()
+            ? opener.restartJob(jobId, options, planner)
+            : opener.openDerivedJob(jobId, options, planner);
     return new QueryJobOpener.Result(opened, opened.isNew(), List.of());
   }
 

@@ -117,7 +117,14 @@ public final class JobOpener {
   public OpenedJob restartJob(String jobId, Map<String, String> options, Planner planner) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     PlanWriter.WrittenPlan plan = null;
-    while (new StateReconciler(table, jobId).reconcileState().observation().isPresent()) {
+    String replacedPlanId = null;
+    while (true) {
+      if (new StateReconciler(table, jobId).reconcileState().observation().isEmpty()) {
+        OpenedJob opened = openDerivedJob(jobId, options, planner);
+        if (opened.isNew() || opened.job() == null) {
+          return opened;
+        }
+      }
       JobStateMachine.Observation current = stateMachine.resolveState();
       JobState state = current.state();
       if (state.hasEnded() || !state.optionsHash().equals(hashOptions(options))) {
@@ -127,10 +134,46 @@ public final class JobOpener {
         return new OpenedJob(state, new Job(table, jobId, state, plan.plan()), true);
       }
       checkTableUuid(jobId, state);
-      plan = plan != null ? plan : writePlan(jobId, options, planner, table.findHead());
+      // A plan that a rival stored meanwhile may have newer inputs than this call has pinned.
+      if (plan == null || !state.planId().equals(replacedPlanId)) {
+        replacedPlanId = state.planId();
+        plan = writePlan(jobId, options, planner, table.findHead());
+      }
       stateMachine.writeState(current, createOpenState(plan, state.revision() + 1));
     }
-    return openDerivedJob(jobId, options, planner);
+  }
+
+  /**
+   * Creates an ABORTED state unless the job has one, so that a plan that is being made for the
+   * options with {@code optionsHash} is never opened.
+   */
+  public void abortUnopenedJob(String jobId, String optionsHash, String reason) {
+    StateReconciler.Reconciled found = new StateReconciler(table, jobId).reconcileState();
+    if (found.observation().isPresent()) {
+      return;
+    }
+    long nowMillis = table.getEnvironment().clock().millis();
+    new JobStateMachine(table, jobId)
+        .writeState(
+            null,
+            new JobState(
+                JobState.Status.ABORTED,
+                1,
+                StateReconciler.UNKNOWN,
+                StateReconciler.UNKNOWN,
+                List.of(),
+                optionsHash,
+                nowMillis,
+                nowMillis,
+                null,
+                null,
+                reason,
+                found
+                    .head()
+                    .filter(TableHead::isInCatalog)
+                    .map(head -> head.metadata().uuid())
+                    .orElse(null),
+                false));
   }
 
   /**
@@ -173,7 +216,8 @@ public final class JobOpener {
   }
 
   private void checkTableUuid(String jobId, JobState state) {
-    if (table.isInCatalog()) {
+    // A job that was aborted before it created its table has no UUID.
+    if (table.isInCatalog() && (state.tableUuid() != null || state.abortReason() == null)) {
       new StateReconciler(table, jobId).checkTableUuid(state, table.findHead());
     }
   }

@@ -1,0 +1,99 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import java.util.Optional;
+
+/**
+ * Compares what a coordinator remembers of an ended job with the store. Another process can commit
+ * or abort the job, roll it back, or drop its table and reuse its id. Thread-safe.
+ */
+record OutcomeReader(Environment environment) {
+  /** Returns the progress of a job that is neither ended in the store nor running. */
+  static JobProgress describeAbsence(JobKey key) {
+    return JobProgress.ofEmpty(
+        key,
+        JobProgress.Phase.NOT_RUNNING,
+        new Failure(
+            ErrorCode.INVALID_INPUT,
+            "Job '"
+                + key.jobId()
+                + "' of table "
+                + key.table()
+                + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
+  }
+
+  /** Returns the outcome of the stored job, whichever submission it belongs to. */
+  JobProgress readJobOutcome(JobKey key) {
+    JobProgress absent = describeAbsence(key);
+    return findState(key).flatMap(state -> findOutcome(absent)).orElse(absent);
+  }
+
+  /**
+   * Returns the present outcome of the job of {@code entry}, which ended as {@code known}; or empty
+   * if the store no longer has that job.
+   */
+  Optional<JobProgress> refreshOutcome(JobEntry entry, JobProgress known) {
+    try {
+      if (findState(entry.key()).filter(entry::hasOptionsOf).isEmpty()) {
+        return Optional.empty();
+      }
+      // An open job is not the one that was seen to be committed or aborted.
+      return findOutcome(known).or(() -> Optional.of(known).filter(OutcomeReader::isJobOpen));
+    } catch (StagewriteException e) {
+      // Any other code would tell the client that nothing was published.
+      Failure failure = known.failure();
+      if (failure == null ? known.result() != null : failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        return Optional.of(known);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns whether a job that ended as {@code progress} can be resumed. */
+  static boolean isJobOpen(JobProgress progress) {
+    Failure failure = progress.failure();
+    return progress.result() == null
+        && (failure == null || failure.code() != ErrorCode.JOB_ABORTED);
+  }
+
+  Optional<JobState> findState(JobKey key) {
+    return new JobStateMachine(Table.at(environment, key.table()), key.jobId())
+        .findState()
+        .map(JobStateMachine.Observation::state);
+  }
+
+  private Optional<JobProgress> findOutcome(JobProgress known) {
+    CommitResult result = known.result();
+    return new JobInspector(Table.at(environment, known.key().table()))
+        .findOutcome(known.key().jobId())
+        .map(
+            state ->
+                result != null && result.equals(state.result()) ? known : known.withOutcome(state))
+        .map(this::detectRollback);
+  }
+
+  /** The commit stands whatever this read finds, so an unavailable store leaves it COMMITTED. */
+  JobProgress detectRollback(JobProgress progress) {
+    CommitResult result = progress.result();
+    try {
+      return result != null
+              && Table.at(environment, progress.key().table())
+                  .loadHead()
+                  .isRolledBack(result.version())
+          ? progress.withPhase(JobProgress.Phase.ROLLED_BACK, null)
+          : progress;
+    } catch (StagewriteException e) {
+      return progress;
+    }
+  }
+}

@@ -1,0 +1,359 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client gets the outcome of its own submission, and the store decides about an ended job. */
+class SubmissionOutcomeTest {
+  @TempDir Path directory;
+  private ClusterFixture cluster;
+  private final List<RequestGate> gates = new CopyOnWriteArrayList<>();
+
+  /** Blocks the first request of one kind until it is opened. */
+  private final class RequestGate {
+    final CompletableFuture<Void> reached = new CompletableFuture<>();
+    final CompletableFuture<Void> opened = new CompletableFuture<>();
+    final Operation operation;
+    final String path;
+
+    RequestGate(Operation operation, String path) {
+      this.operation = operation;
+      this.path = path;
+      gates.add(this);
+    }
+  }
+
+  private void passGates(Operation operation, Location location) {
+    for (RequestGate gate : gates) {
+      if (operation == gate.operation
+          && location.uri().contains(gate.path)
+          && gate.reached.complete(null)) {
+        gate.opened.join();
+      }
+    }
+  }
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new ClusterFixture(directory);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    gates.forEach(gate -> gate.opened.complete(null));
+    cluster.close();
+  }
+
+  private Coordinator startCoordinator() {
+    return cluster.startCoordinator("_cluster", this::passGates);
+  }
+
+  /** Returns a request whose row count is the number of input files when it is planned. */
+  private QueryRequest createRequest() throws IOException {
+    addInputFile("first");
+    return QueryRequest.of(
+        "job",
+        cluster.getWarehouse().resolve("result"),
+        "SELECT id FROM events",
+        Map.of("events", List.of(Location.of(directory.resolve("events")))));
+  }
+
+  private void addInputFile(String name) throws IOException {
+    Files.createDirectories(directory.resolve("events"));
+    Files.writeString(directory.resolve("events/" + name + ".csv"), "id\n1\n");
+  }
+
+  /** Returns once the coordinator has answered the submission. */
+  private CompletableFuture<JobProgress> startClient(JobSubmission submission) {
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    CompletableFuture<JobProgress> client =
+        CompletableFuture.supplyAsync(
+            () -> cluster.createClient().runJob(submission, progress -> isAnswered.set(true)),
+            cluster.getEnvironment().parallelism().executor());
+    waitUntil(() -> isAnswered.get() || client.isDone());
+    return client;
+  }
+
+  private static void waitUntilRunning(JobService service, JobSubmission submission) {
+    waitUntil(() -> service.awaitProgress(submission.toKey()).phase() == JobProgress.Phase.RUNNING);
+  }
+
+  private void stageWithoutCluster(QueryRequest request) {
+    try (InProcessCluster local =
+        new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(1))) {
+      local.runJob(new JobSubmission(request, false, InjectedFaults.NONE), progress -> {});
+    }
+  }
+
+  private void dropTable() throws IOException {
+    Files.move(cluster.getWarehouse().resolve("result").toPath(), directory.resolve("dropped"));
+  }
+
+  @Test
+  void resendsRestartThatFailoverLost() throws IOException {
+    Coordinator first = startCoordinator();
+    cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest());
+    CompletableFuture<JobProgress> earlierClient = startClient(submission);
+    waitUntilRunning(first, submission);
+    addInputFile("second");
+    RequestGate planning = new RequestGate(Operation.PUT, "/plans/");
+    CompletableFuture<JobProgress> client = startClient(submission.withRestart(true));
+    planning.reached.join();
+    String oldPlanId = readPlanId();
+
+    first.close();
+    waitUntil(() -> !readPlanId().equals(oldPlanId));
+    cluster.startWorker(1);
+
+    assertThat(client.join().rowCount()).isEqualTo(2);
+    assertThat(earlierClient.join().rowCount()).isEqualTo(2);
+  }
+
+  private String readPlanId() {
+    return new JobStateMachine(cluster.getTable("result"), "job").readState().state().planId();
+  }
+
+  @Test
+  void keepsPlanOfRestartAcrossFailover() throws IOException {
+    Coordinator first = startCoordinator();
+    cluster.startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest()).withRestart(true);
+    CompletableFuture<JobProgress> client = startClient(submission);
+    waitUntilRunning(first, submission);
+    addInputFile("second");
+
+    first.close();
+    cluster.startWorker(1);
+
+    assertThat(client.join().rowCount()).isEqualTo(1);
+    assertThat(client.join().isAlreadyCommitted()).isFalse();
+  }
+
+  @Test
+  void refusesOtherSqlThatFailoverLost() throws IOException {
+    Coordinator first = startCoordinator();
+    cluster.startCoordinator();
+    QueryRequest request = createRequest();
+    try (InProcessCluster local =
+        new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(1))) {
+      local.runJob(JobSubmission.of(request), progress -> {});
+    }
+    new RequestGate(Operation.GET, "/_jobs/job/");
+    CompletableFuture<JobProgress> client =
+        startClient(JobSubmission.of(request.withSql("SELECT 2 AS id")));
+
+    first.close();
+
+    assertThatThrownBy(client::join).hasMessageContaining("other options");
+    assertThat(cluster.createClient().awaitProgress(JobSubmission.of(request).toKey()).phase())
+        .isEqualTo(JobProgress.Phase.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT /plans/", "GET /proposals/"})
+  void restartsJobDuringPlanningOrCheck(String blockedRequest) throws IOException {
+    startCoordinator();
+    cluster.startWorker(1);
+    String[] words = blockedRequest.split(" ");
+    RequestGate gate = new RequestGate(Operation.valueOf(words[0]), words[1]);
+    JobSubmission submission =
+        JobSubmission.of(createRequest().withChecks(List.of("FROM t WHERE id < 0")));
+    CompletableFuture<JobProgress> earlierClient = startClient(submission);
+    gate.reached.join();
+    addInputFile("second");
+    RequestGate replanning = new RequestGate(Operation.PUT, "/plans/");
+    CompletableFuture<JobProgress> client = startClient(submission.withRestart(true));
+
+    gate.opened.complete(null);
+    // The earlier submission has a second in which it could commit.
+    assertThat(earlierClient.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join()).isNull();
+    replanning.opened.complete(null);
+
+    assertThat(client.join().rowCount()).isEqualTo(2);
+    assertThat(earlierClient.join().rowCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT /plans/", "GET /proposals/"})
+  void abortsJobDuringPlanningOrCheck(String blockedRequest) throws IOException {
+    Coordinator coordinator = startCoordinator();
+    cluster.startWorker(1);
+    String[] words = blockedRequest.split(" ");
+    RequestGate gate = new RequestGate(Operation.valueOf(words[0]), words[1]);
+    JobSubmission submission =
+        JobSubmission.of(createRequest().withChecks(List.of("FROM t WHERE id < 0")));
+    CompletableFuture<JobProgress> client = startClient(submission);
+    gate.reached.join();
+
+    JobStateMachine stateMachine = new JobStateMachine(cluster.getTable("result"), "job");
+    if (stateMachine.findState().isPresent()) {
+      stateMachine.abortJob("by the test");
+    } else {
+      coordinator.abortJob(submission.toKey());
+    }
+
+    waitUntil(client::isDone);
+    assertThatThrownBy(client::join).hasMessageContaining("was aborted");
+    gate.opened.complete(null);
+    assertThatThrownBy(() -> coordinator.runJob(submission, progress -> {}))
+        .hasMessageContaining("was aborted");
+    assertThat(cluster.getTable("result").findHead()).isEmpty();
+  }
+
+  @Test
+  void deregistersFailedJobBeforeReportingIt() throws IOException {
+    Coordinator coordinator = startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest().withChecks(List.of("FROM t")));
+    CompletableFuture<JobProgress> client = startClient(submission);
+    waitUntilRunning(coordinator, submission);
+    cluster.startWorker(1);
+
+    assertThatThrownBy(client::join)
+        .cause()
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
+
+    Location lease = cluster.getWarehouse().resolve("_cluster/lease");
+    assertThat(
+            ClusterRecord.FORMAT
+                .decodeRecord(cluster.getEnvironment().store().readObject(lease), lease)
+                .registry()
+                .jobs())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT id FROM events", "SELECT -1 AS id"})
+  void doesNotCommitOtherJobWithRegisteredId(String stagedSql) throws IOException {
+    Coordinator first = startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest()).withSubmissionId("first");
+    first.submitJob(submission);
+    waitUntilRunning(first, submission);
+    first.close();
+    dropTable();
+    stageWithoutCluster(submission.query().withSql(stagedSql));
+
+    Coordinator second = cluster.startCoordinator();
+    waitUntil(() -> second.isActive() && second.awaitProgress(submission.toKey()).hasEnded());
+
+    assertThat(cluster.getTable("result").findHead()).isEmpty();
+  }
+
+  @Test
+  void doesNotReportCommitOfDroppedTable() throws IOException {
+    Coordinator coordinator = startCoordinator();
+    cluster.startWorker(1);
+    JobSubmission submission = JobSubmission.of(createRequest()).withSubmissionId("first");
+    waitUntil(() -> coordinator.submitJob(submission).result() != null);
+    waitUntil(() -> coordinator.getCounters().getCount(EventCounters.Event.CLEANED_JOBS) > 0);
+
+    dropTable();
+
+    assertThat(coordinator.awaitProgress(submission.toKey()).phase())
+        .isEqualTo(JobProgress.Phase.NOT_RUNNING);
+    assertThat(coordinator.awaitSubmission(submission.toSubmissionKey()).phase())
+        .isEqualTo(JobProgress.Phase.FAILED);
+  }
+
+  @Test
+  void keepsTrailingSlashOfInput() throws IOException {
+    startCoordinator();
+    QueryRequest request = createRequest();
+    Location prefix = Location.parseInput(directory.resolve("events/first.csv") + "/");
+
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createClient()
+                    .explainQuery(
+                        QueryRequest.of(
+                            "job",
+                            request.table(),
+                            request.sql(),
+                            Map.of("events", List.of(prefix)))))
+        .hasMessageContaining("first.csv");
+  }
+
+  @Test
+  void refusesSqlInModeThatIgnoresIt() throws IOException {
+    startCoordinator();
+    cluster.startWorker(1);
+    QueryRequest request = createRequest();
+    cluster.startJob(JobSubmission.of(request)).join();
+
+    for (WriteMode mode : List.of(WriteMode.DELETE, WriteMode.COMPACT)) {
+      QueryRequest rewrite =
+          QueryRequest.of("rewrite", request.table(), "SELECT 2 AS id", Map.of())
+              .withMode(mode)
+              .withWhere("true");
+      assertThatThrownBy(cluster.startJob(JobSubmission.of(rewrite))::join)
+          .hasMessageContaining("neither sql nor inputs");
+    }
+  }
+
+  @Test
+  void refusesCoordinatorOfEarlierRelease() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicBoolean isSubmitted = new AtomicBoolean();
+    server.createContext(
+        "/api/v1/",
+        exchange -> {
+          isSubmitted.set(true);
+          exchange.sendResponseHeaders(400, -1);
+        });
+    server.start();
+    try {
+      CoordinatorClient client =
+          new CoordinatorClient(
+              new ClusterAccess(
+                  List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+                  ClusterFixture.TOKEN,
+                  null));
+      JobSubmission submission = JobSubmission.of(createRequest());
+
+      assertThatThrownBy(() -> client.runJob(submission, progress -> {}))
+          .hasMessageContaining("Upgrade the coordinators");
+      assertThat(isSubmitted).isFalse();
+    } finally {
+      server.stop(0);
+    }
+  }
+}
