@@ -290,7 +290,8 @@ final class VectorReader {
     if (sourceUnitNanos < columnUnitNanos) {
       for (int index = start; index < end; index++) {
         if (words[index] % columnUnitNanos != 0) {
-          throw column.refuseValue("a value with a fraction of a microsecond");
+          throw column.refuseValue(
+              "a value with a fraction of a microsecond (a cast to TIMESTAMP or TIMESTAMPTZ drops it, and a new column with --property format-version=3 keeps it)");
         }
         words[index] /= columnUnitNanos;
       }

@@ -28,13 +28,28 @@ public final class BucketFunctions {
         switch (type.typeId()) {
           case INTEGER, LONG -> "long(TRY_CAST(" + valueSql + " AS BIGINT))";
           case DATE -> "long(" + valueSql + " - DATE '1970-01-01')";
-          case TIME, TIMESTAMP -> "long(epoch_us(" + valueSql + "))";
+          case TIME -> "long(epoch_us(" + valueSql + "))";
+          case TIMESTAMP, TIMESTAMP_NANO -> "long(" + formatEpochMicros(valueSql) + ")";
           case DECIMAL -> "decimal(TRY_CAST(" + valueSql + " AS " + type + ")::VARCHAR)";
           case STRING -> "string(" + valueSql + "::VARCHAR)";
           case UUID -> "uuid(" + valueSql + "::VARCHAR)";
-          default -> "binary(hex(" + valueSql + "))";
+          case BINARY, FIXED -> "binary(hex(" + valueSql + "))";
+          default -> throw new IllegalArgumentException("Type " + type + " has no bucket");
         };
     return "((" + NAME_PREFIX + hash + " & " + Integer.MAX_VALUE + ") % " + bucketCount + ")";
+  }
+
+  /**
+   * Returns the SQL of the microseconds since the epoch of a date or timestamp of any unit, rounded
+   * down as in Iceberg's transforms. DuckDB folds {@code typeof}, but binds every branch.
+   */
+  public static String formatEpochMicros(String valueSql) {
+    return """
+        CASE WHEN typeof(%1$s) IN ('TIMESTAMP_NS', 'TIMESTAMPTZ_NS')
+          THEN epoch_ns(%1$s) // 1000 - (epoch_ns(%1$s) %% 1000 < 0)::BIGINT
+          WHEN typeof(%1$s) = 'TIMESTAMP WITH TIME ZONE' THEN epoch_us(%1$s::TIMESTAMPTZ)
+          ELSE epoch_us(%1$s::TIMESTAMP) END"""
+        .formatted(valueSql);
   }
 
   /** Returns whether {@code sql} may call one of the functions. */

@@ -23,7 +23,7 @@ final class NanosecondGuard {
   private static final String TEMPLATE =
       """
       CASE typeof($1)
-        WHEN 'TIMESTAMP_NS' THEN coalesce(cast_to_type(make_timestamp(%s), $1), $1)
+        WHEN 'TIMESTAMP_NS' THEN coalesce(cast_to_type(make_timestamp(%s)::TIMESTAMP_NS, $1), $1)
         WHEN 'TIMESTAMPTZ_NS' THEN coalesce(cast_to_type(make_timestamptz(%s), $1), $1)
         ELSE $1 END"""
           .formatted(formatMicroseconds("TIMESTAMP_NS"), formatMicroseconds("TIMESTAMPTZ_NS"));
@@ -31,7 +31,8 @@ final class NanosecondGuard {
   private NanosecondGuard() {}
 
   private static String formatMicroseconds(String type) {
-    return "(? - (? % 1000 + 1000) % 1000) // 1000".replace("?", "epoch_ns($1::" + type + ")");
+    return "(? - (? % 1000 + 1000) % 1000) // 1000"
+        .replace("?", "epoch_ns(TRY_CAST($1 AS " + type + "))");
   }
 
   /** Rewrites the operands of {@code node} in place, and returns whether any changed. */

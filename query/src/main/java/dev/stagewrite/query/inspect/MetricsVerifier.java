@@ -66,6 +66,7 @@ final class MetricsVerifier {
         case DATE ->
             expressions.put(field.fieldId(), "(" + value + " - DATE '1970-01-01')::INTEGER");
         case TIME, TIMESTAMP -> expressions.put(field.fieldId(), "epoch_us(" + value + ")");
+        case TIMESTAMP_NANO -> expressions.put(field.fieldId(), "epoch_ns(" + value + ")");
         default -> expressions.put(field.fieldId(), value);
       }
     }

@@ -205,7 +205,7 @@ public record FieldNode(
   /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
   public String formatValue(String value, SqlType target, DefaultValue defaults) {
     if (leaf != null) {
-      return leaf.formatValue(value, target);
+      return leaf.formatValue(name, value, target);
     }
     if (!needsConversion(target, defaults)) {
       return value;

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.parquet;
 
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlType.Kind;
 import java.math.BigDecimal;
@@ -84,6 +85,10 @@ public record LeafType(
     };
   }
 
+  boolean hasNanosecondUnit() {
+    return timeScale == NANOS;
+  }
+
   /** Returns whether {@link #formatValue} computes the value from the stored number. */
   boolean needsConversion(SqlType target) {
     return switch (target.getKind()) {
@@ -130,14 +135,14 @@ public record LeafType(
   }
 
   /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
-  String formatValue(String value, SqlType target) {
+  String formatValue(String fieldName, String value, SqlType target) {
     if (!needsConversion(target)) {
       return value;
     }
     if (getKind() == Kind.DATE) {
       return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
     }
-    String micros = formatMicros(value);
+    String micros = formatMicros(fieldName, value);
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
@@ -150,15 +155,21 @@ public record LeafType(
     };
   }
 
-  /**
-   * Nanoseconds are rounded down. DuckDB's casts round to the nearest, possibly into another year.
-   */
-  private String formatMicros(String value) {
+  /** The expression fails for a value with digits below a microsecond. */
+  private String formatMicros(String fieldName, String value) {
     if (annotations.getType() == Type.INT96) {
       return "epoch_us(" + value + ")";
     }
+    String message =
+        "Column or field '%s' has a value with digits below a microsecond, which would be lost. %s"
+            .formatted(
+                fieldName,
+                isTimestamp()
+                    ? "Cast it to TIMESTAMP or TIMESTAMPTZ in the query to drop them, or pass --property format-version=3 to keep them. If the input's files differ in its unit, rewrite them in one unit"
+                    : "Rewrite the file with microseconds, or with an integer column");
     return timeScale == NANOS
-        ? "(" + value + " // 1000 - (" + value + " % 1000 < 0)::BIGINT)"
+        ? "(CASE WHEN %1$s %% 1000 <> 0 THEN error(%2$s) ELSE %1$s // 1000 END)"
+            .formatted(value, Sql.quoteLiteral(message))
         : "(" + value + "::BIGINT * " + BigDecimal.ONE.movePointRight(MICROS - timeScale) + ")";
   }
 }

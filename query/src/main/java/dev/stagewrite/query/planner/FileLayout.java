@@ -35,12 +35,16 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
 
   /** Returns an expression that is equal in exactly the rows with one value of {@code field}. */
   String formatPartitionKey(PartitionField field, UnaryOperator<String> columnSql) {
-    String value = formatField(field.sourceId(), columnSql);
     Type type = spec.schema().findType(field.sourceId());
+    // The value may be an ENUM, whose indexes differ between batches.
+    String value =
+        formatField(field.sourceId(), columnSql)
+            + (type.typeId() == Type.TypeID.STRING ? "::VARCHAR" : "");
     String[] transform = field.transform().toString().split("[\\[\\]]", -1);
     return switch (transform[0]) {
       case "year", "month", "day", "hour" ->
-          "date_trunc('%s', make_timestamp(epoch_us(%s)))".formatted(transform[0], value);
+          "date_trunc('%s', make_timestamp(%s))"
+              .formatted(transform[0], BucketFunctions.formatEpochMicros(value));
       case "bucket" -> BucketFunctions.formatBucket(value, type, Integer.parseInt(transform[1]));
       case "truncate" -> formatTruncation(value, type, Integer.parseInt(transform[1]));
       case "void" -> "0";

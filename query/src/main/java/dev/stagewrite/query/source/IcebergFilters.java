@@ -20,6 +20,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -106,9 +107,13 @@ final class IcebergFilters {
             .anyMatch(transform -> isIncreased(transform, column.type(), limit));
   }
 
-  private static <S> boolean isIncreased(Transform<S, ?> transform, Type type, Literal<?> limit) {
-    S value = limit.<S>to(type).value();
-    return ((Number) transform.bind(type).apply(value)).longValue() > ((Number) value).longValue();
+  private static boolean isIncreased(Transform<?, ?> transform, Type type, Literal<?> limit) {
+    // The specs are bound to the current schema, which may have a wider type than this version.
+    @SuppressWarnings("unchecked")
+    Transform<Object, ?> unbound =
+        (Transform<Object, ?>) Transforms.fromString(transform.toString());
+    Object value = limit.to(type).value();
+    return ((Number) unbound.bind(type).apply(value)).longValue() > ((Number) value).longValue();
   }
 
   /**
@@ -142,7 +147,8 @@ final class IcebergFilters {
       case DATE ->
           Integer.valueOf(Math.toIntExact(number.longValueExact() / ValueRange.SECONDS_PER_DAY));
       case TIMESTAMP -> Long.valueOf(number.movePointRight(6).longValueExact());
-      default -> number.setScale(((Types.DecimalType) type).scale());
+      case DECIMAL -> number.setScale(((Types.DecimalType) type).scale());
+      default -> throw new ArithmeticException("Type " + type + " does not prune");
     };
   }
 }

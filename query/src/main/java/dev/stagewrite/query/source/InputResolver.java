@@ -118,7 +118,7 @@ public final class InputResolver {
           metadata,
           snapshot,
           SnapshotSelector.selectSchema(metadata, snapshot, version),
-          parquetOptions.keepsNanoseconds());
+          /* keepsNanoseconds= */ true);
     }
     if (version != null) {
       throw StagewriteException.ofInvalidInput(

@@ -11,7 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The one schema under which all Parquet files of an input are read. */
@@ -30,10 +33,15 @@ final class MergedSchema {
   record StoredColumn(FieldNode node, Location file) {}
 
   /**
-   * Merges the columns of equal names, ignoring case. Nanoseconds are kept only if {@code
+   * Merges the columns of equal names, ignoring case. A column of {@code submicrosecondNames},
+   * which are folded, keeps its nanoseconds. Any other does only if it satisfies {@code
    * keepsNanoseconds} and no file has a coarser unit, whose dates may exceed their range.
    */
-  MergedSchema(String inputName, List<StoredColumn> storedColumns, boolean keepsNanoseconds) {
+  MergedSchema(
+      String inputName,
+      List<StoredColumn> storedColumns,
+      Predicate<String> keepsNanoseconds,
+      Set<String> submicrosecondNames) {
     this.inputName = inputName;
     Map<String, List<StoredColumn>> groups =
         storedColumns.stream()
@@ -45,10 +53,39 @@ final class MergedSchema {
     groups.forEach(
         (key, group) ->
             columns.put(
-                key, new Column(group.get(0).node().name(), mergeColumn(group, keepsNanoseconds))));
+                key,
+                new Column(
+                    group.get(0).node().name(),
+                    mergeColumn(
+                        group,
+                        listUnitConversions(
+                            group, keepsNanoseconds, submicrosecondNames.contains(key))))));
   }
 
-  private SqlType mergeColumn(List<StoredColumn> group, boolean keepsNanoseconds) {
+  /** Returns the conversions of the files' types to try, in order. */
+  private static List<UnaryOperator<SqlType>> listUnitConversions(
+      List<StoredColumn> group, Predicate<String> keepsNanoseconds, boolean hasSubmicroseconds) {
+    if (hasSubmicroseconds) {
+      return List.of(type -> type, MergedSchema::addNanoseconds, SqlTypes::removeNanoseconds);
+    }
+    boolean hasNanosecondType =
+        group.stream()
+            .map(stored -> stored.node().getType(SqlType.TIMESTAMP))
+            .anyMatch(type -> !SqlTypes.removeNanoseconds(type).equals(type));
+    return hasNanosecondType && keepsNanoseconds.test(group.get(0).node().name())
+        ? List.of(type -> type, SqlTypes::removeNanoseconds)
+        : List.of(SqlTypes::removeNanoseconds);
+  }
+
+  private static SqlType addNanoseconds(SqlType type) {
+    if (type.equals(SqlType.TIMESTAMP) || type.equals(SqlType.DATE)) {
+      return SqlType.of(SqlType.Kind.TIMESTAMP_NS);
+    }
+    return type.equals(SqlType.TIMESTAMPTZ) ? SqlType.of(SqlType.Kind.TIMESTAMPTZ_NS) : type;
+  }
+
+  private SqlType mergeColumn(
+      List<StoredColumn> group, List<UnaryOperator<SqlType>> unitConversions) {
     String name = group.get(0).node().name();
     for (StoredColumn stored : group) {
       Optional<String> problem = stored.node().findProblem();
@@ -61,15 +98,9 @@ final class MergedSchema {
     }
     // A timestamp without a stated kind is an instant if the other files have instants.
     for (SqlType timestamp : List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)) {
-      for (boolean hasNanoseconds : keepsNanoseconds ? List.of(true, false) : List.of(false)) {
+      for (UnaryOperator<SqlType> conversion : unitConversions) {
         Optional<SqlType> type =
-            mergeTypes(
-                name,
-                group,
-                node ->
-                    hasNanoseconds
-                        ? node.getType(timestamp)
-                        : SqlTypes.removeNanoseconds(node.getType(timestamp)));
+            mergeTypes(name, group, node -> conversion.apply(node.getType(timestamp)));
         if (type.isPresent()) {
           problems.remove(name);
           return type.get();

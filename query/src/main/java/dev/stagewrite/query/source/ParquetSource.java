@@ -50,6 +50,9 @@ public final class ParquetSource implements InputSource {
   /** The bytes that a footer read requests: somewhat more than the recent footers had. */
   private final AtomicInteger tailBytes = new AtomicInteger(FIRST_TAIL_BYTES);
 
+  /** The folded names of the columns with a bound that is not a whole microsecond. */
+  private final Set<String> submicrosecondNames = ConcurrentHashMap.newKeySet();
+
   private final String name;
   private final List<DescribedFile> files;
   private final MergedSchema schema;
@@ -100,7 +103,7 @@ public final class ParquetSource implements InputSource {
                         new MergedSchema.StoredColumn(field, file.file().location())));
       }
     }
-    schema = new MergedSchema(name, storedColumns, options.keepsNanoseconds());
+    schema = new MergedSchema(name, storedColumns, options.keepsNanoseconds(), submicrosecondNames);
     addDirectoryColumns(options);
   }
 
@@ -122,6 +125,9 @@ public final class ParquetSource implements InputSource {
                       tailBytes.get(),
                       reservation::reserveBytes));
       tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
+      footer.getFields().stream()
+          .filter(field -> field.hasSubmicrosecondBound(footer.getMetadata().getRow_groups()))
+          .forEach(field -> submicrosecondNames.add(SqlTypes.foldName(field.getName())));
       return summarizeFooter(file, footer, schemas);
     }
   }

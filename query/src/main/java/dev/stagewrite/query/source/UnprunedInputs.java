@@ -81,6 +81,6 @@ public final class UnprunedInputs {
             metadata,
             snapshot,
             SnapshotSelector.selectSchema(metadata, snapshot, entry.version()),
-            keepsNanoseconds));
+            /* keepsNanoseconds= */ true));
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.stagewrite.query.engine.Column;
@@ -133,9 +134,13 @@ class WriterMetadataTest extends InputTestBase {
         fixture.writeParquet("in/1.parquet", "SELECT 90::BIGINT AS d"),
         encodeDurationSchema(TimeUnit.SECOND));
     addProperties(
+        fixture.writeParquet("in/2.parquet", "SELECT 90000001000 AS d"),
+        encodeDurationSchema(TimeUnit.NANOSECOND));
+    assertThat(fixture.readRows("in")).containsExactly("00:01:30", "00:01:30.000001");
+    addProperties(
         fixture.writeParquet("in/2.parquet", "SELECT 90000000001 AS d"),
         encodeDurationSchema(TimeUnit.NANOSECOND));
-    assertThat(fixture.readRows("in")).containsExactly("00:01:30", "00:01:30");
+    assertThatThrownBy(() -> fixture.readRows("in")).hasMessageContainingAll("'d'", "microsecond");
   }
 
   private static Map<String, String> encodeDurationSchema(short unit) {
@@ -159,10 +164,10 @@ class WriterMetadataTest extends InputTestBase {
   }
 
   @Test
-  void truncatesNanosecondsAndKeepsLateDatesOfOtherFiles() throws IOException {
+  void readsWholeMicrosecondsBesideLateDatesOfOtherFiles() throws IOException {
     fixture.writeParquet(
         "in/1.parquet",
-        "SELECT text::TIMESTAMP_NS AS t, (text || '+05:30')::TIMESTAMPTZ_NS AS instant, MAP {1: t} AS m FROM unnest(['2026-12-31 23:59:59.9999999', '1968-12-31 23:59:59.9999999']) v(text)");
+        "SELECT text::TIMESTAMP_NS AS t, (text || '+05:30')::TIMESTAMPTZ_NS AS instant, MAP {1: t} AS m FROM unnest(['2026-12-31 23:59:59.999999', '1968-12-31 23:59:59.999999']) v(text)");
     fixture.writeParquet("in/2.parquet", "SELECT TIMESTAMP '9999-12-31' AS t");
     assertThat(fixture.queryInput("in", "SELECT t, year(instant), m[1]::DATE FROM t"))
         .containsExactly(
