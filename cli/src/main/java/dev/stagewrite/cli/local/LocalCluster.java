@@ -7,9 +7,11 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,16 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(Path directory, ClusterSize size) throws IOException {
     Path root = Files.createDirectories(directory).toRealPath();
+    // Of two concurrent starts, the second would record the ids of processes that fail to listen.
+    try (FileChannel lock =
+        FileChannel.open(
+            root.resolve("start.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lock.lock();
+      return startNodes(root, size);
+    }
+  }
+
+  private static LocalCluster startNodes(Path root, ClusterSize size) throws IOException {
     boolean isNew = !exists(root);
     LocalCluster cluster =
         isNew ? new LocalCluster(root, ClusterDescription.create(root, size)) : open(root);
@@ -81,7 +93,21 @@ public final class LocalCluster implements AutoCloseable {
           description.formatVersion(),
           ClusterDescription.FORMAT_VERSION);
     }
+    checkDirectory(directory, description);
     return new LocalCluster(directory, description);
+  }
+
+  /**
+   * The description has the paths, ports and process ids of the directory that it was created in.
+   */
+  private static void checkDirectory(Path directory, ClusterDescription description)
+      throws IOException {
+    Path recorded = requireNonNull(Path.of(description.nodes().get(0).dataDirectory()).getParent());
+    if (!Files.exists(recorded) || !Files.isSameFile(recorded, directory)) {
+      throw StagewriteException.ofInvalidInput(
+          "Cluster directory %s was copied or moved from %s, and its nodes would use the data there. Move it back, or start a cluster in a new directory and transfer its tables with: stagewrite copy",
+          directory, recorded);
+    }
   }
 
   /** Returns the environment variables with which clients reach this cluster. */

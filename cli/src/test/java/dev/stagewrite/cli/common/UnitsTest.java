@@ -22,7 +22,7 @@ class UnitsTest {
 
   @Test
   void refusesAmbiguousNegativeAndHugeQuantities() {
-    for (String text : List.of("7", "-1d", "d", "", "99999999999999999999d")) {
+    for (String text : List.of("7", "1M", "1MS", "-1d", "d", "", "99999999999999999999d")) {
       assertThatThrownBy(() -> Units.parseDuration("--timeout", text))
           .hasMessageContainingAll("--timeout", "expected a duration");
     }

@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
@@ -122,7 +123,7 @@ public final class Committer {
       JobStateMachine.Observation observation = stateMachine.readState();
       if (observation.state().status() == JobState.Status.OPEN
           && job.isCurrent(observation.state())) {
-        CommitBase base = CommitBase.read(job, observation, table.findHead().orElse(null));
+        CommitBase base = readBase(observation, table.findHead().orElse(null));
         preparedBase.set(base);
         warmUpEncoding(base);
       }
@@ -221,14 +222,27 @@ public final class Committer {
   public VersionChecker.Proposal proposeVersion() {
     List<RangeRecord> ranges = recovery.recoverAllRanges();
     CommitBase base =
-        table.callWithHead(
-            head -> CommitBase.read(job, stateMachine.readState(), head.orElse(null)));
+        table.callWithHead(head -> readBase(stateMachine.readState(), head.orElse(null)));
     if (job.getPlan().mode().isRewrite()) {
       checkConflicts(ranges, base, job.getPlan().baseVersion());
     }
     VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
     StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return writeProposal(candidate, base);
+  }
+
+  /** Refuses a lost or restored pointer that no pointer record reveals, as in release 0.1.0. */
+  private CommitBase readBase(JobStateMachine.Observation openState, @Nullable TableHead head) {
+    long plannedVersion = job.getPlan().baseVersion();
+    if (head == null && plannedVersion > 0 && !table.isInCatalog()) {
+      throw table.describeContradiction(
+          "the version pointer is missing, although job '"
+              + job.getId()
+              + "' was planned on version "
+              + plannedVersion);
+    }
+    new PointerHistory(table).checkHead(Optional.ofNullable(head));
+    return CommitBase.read(job, openState, head);
   }
 
   /** A catalog table has no metadata file of the candidate, and cleanup can delete any other's. */
@@ -312,10 +326,7 @@ public final class Committer {
                 : table.callWithHead(
                     head ->
                         writeCandidate(
-                            ranges,
-                            CommitBase.read(job, observation, head.orElse(null)),
-                            baseVersion,
-                            timer));
+                            ranges, readBase(observation, head.orElse(null)), baseVersion, timer));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
         // its commit looks like a conflict, and the cleanup after it looks like missing records.

@@ -278,7 +278,7 @@ public final class Job {
   }
 
   /** Returns an unused generation. A counter would repeat after a state was lost or restored. */
-  static long drawGeneration(Table table) {
+  public static long drawGeneration(Table table) {
     return table.getEnvironment().random().nextLong(1, GENERATION_BOUND);
   }
 

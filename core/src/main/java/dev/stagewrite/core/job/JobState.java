@@ -83,7 +83,8 @@ public record JobState(
         : planId + "-" + Digests.computeSha256(Json.encodeValue(generations)).substring(0, 16);
   }
 
-  JobState toGenerations(List<Long> newGenerations) {
+  /** Returns the OPEN successor in which each stage has the given generation. */
+  public JobState toGenerations(List<Long> newGenerations) {
     return new JobState(
         Status.OPEN,
         revision + 1,

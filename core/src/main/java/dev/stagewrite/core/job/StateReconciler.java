@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.AvroHeader;
+import dev.stagewrite.core.table.DiscardedVersions;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
@@ -97,17 +98,27 @@ public final class StateReconciler {
    * then the snapshot is the evidence of the commit (rules 8 and 25).
    */
   public void recordExpiry(TableHead head) {
-    Optional<JobStateMachine.Observation> current = stateMachine.findState();
-    while (current
-        .filter(
-            found -> found.state().isExpired() || found.state().status() == JobState.Status.ABORTED)
-        .isEmpty()) {
-      JobStateMachine.Observation previous = current.orElse(null);
-      current =
-          (previous != null && previous.state().hasEnded()
-                  ? stateMachine.writeState(previous, previous.state().toExpired())
-                  : recordCommit(previous, head))
-              .or(stateMachine::findState);
+    long version = CommitResult.of(head, jobId).version();
+    while (true) {
+      JobStateMachine.Observation current = stateMachine.findState().orElse(null);
+      // The state may be of a later table at this location, so only a later head can commit it.
+      if (current == null || !current.state().hasEnded()) {
+        current = reconcileState().observation().isPresent() ? stateMachine.resolveState() : null;
+      }
+      if (current != null && current.state().status() == JobState.Status.ABORTED) {
+        return;
+      }
+      CommitResult result = current == null ? null : current.state().result();
+      if (current == null
+          || result == null
+          || result.version() != version
+          || findExclusion(current.state(), head).isPresent()) {
+        throw table.describeReplacement();
+      }
+      if (current.state().isExpired()
+          || stateMachine.writeState(current, current.state().toExpired()).isPresent()) {
+        return;
+      }
     }
   }
 
@@ -177,6 +188,9 @@ public final class StateReconciler {
     }
     if (state.tableUuid() != null && !head.metadata().uuid().equals(state.tableUuid())) {
       return Optional.of("it did so in another table, with tableUuid=" + state.tableUuid());
+    }
+    if (DiscardedVersions.isDiscarded(head, result.version())) {
+      return Optional.of("repair --accept-pointer discarded that version");
     }
     if (result.version() > head.metadata().lastSequenceNumber()) {
       return Optional.of("the table ends at version " + head.metadata().lastSequenceNumber());
@@ -297,7 +311,8 @@ public final class StateReconciler {
         : createUnknownState(snapshot.timestampMillis());
   }
 
-  private static JobState createUnknownState(long timeMillis) {
+  /** Returns an OPEN state without a plan, to be ended at once. */
+  public static JobState createUnknownState(long timeMillis) {
     return new JobState(
         JobState.Status.OPEN,
         0,

@@ -31,14 +31,16 @@ import org.apache.iceberg.Snapshot;
 /**
  * Deletes what the protocol proves unreferenced. It is safe at any moment, and in any number of
  * processes at once. Listings only find candidates: the proof is a job's final state, and a head
- * that was read after that state.
+ * that was read after that state. Both are validated after each listing, because a drop frees job
+ * ids.
  */
 public final class GarbageCollector {
   private static final int JOB_CONCURRENCY = 8;
   private static final Pattern PROBE_PATTERN = Pattern.compile("\\.probe-[0-9a-f-]{36}$");
 
   /** A head, and files that its retained versions reference. */
-  private record Evidence(Optional<TableHead> head, ReferencedFiles files) {}
+  private record Evidence(
+      Optional<TableHead> head, ReferencedFiles files, EvidenceValidator validator) {}
 
   private final Table table;
   private final TableLayout layout;
@@ -122,6 +124,7 @@ public final class GarbageCollector {
             job -> collectUnlessClean(job.getKey(), job.getValue(), evidence, deleter));
     Predicate<Location> isOldMetadata =
         findOldMetadata(evidence.head().filter(head -> !head.isInCatalog()));
+    evidence.validator().validateTable();
     deleter.deleteObjects(
         looseObjects.stream()
             .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
@@ -164,10 +167,16 @@ public final class GarbageCollector {
     evidence
         .head()
         .filter(head -> !head.isInCatalog())
-        .ifPresent(head -> deleteRecentOldMetadata(head, deleter));
+        .ifPresent(head -> deleteRecentOldMetadata(head, evidence.validator(), deleter));
     parallelism.forEach(
         getJobPrefixes(jobId),
-        prefix -> parallelism.forEach(store.listIncompleteUploads(prefix), deleter::abortUpload));
+        prefix -> {
+          List<ObjectStore.IncompleteUpload> uploads = store.listIncompleteUploads(prefix);
+          if (!uploads.isEmpty()) {
+            evidence.validator().validateJob(jobId, state);
+            parallelism.forEach(uploads, deleter::abortUpload);
+          }
+        });
     return deleter.createReport(List.of(), List.of(), List.of());
   }
 
@@ -188,19 +197,34 @@ public final class GarbageCollector {
       if (state.status() == JobState.Status.OPEN
           && table.getEnvironment().clock().millis() >= state.deadlineMillis()) {
         if (!isDryRun) {
-          state =
-              new JobStateMachine(table, job.getKey())
-                  .abortJob(
-                      "it was abandoned; its deadline was "
-                          + Instant.ofEpochMilli(state.deadlineMillis()));
+          state = abortAbandonedJob(job.getKey(), state);
         }
-        if (state.status() != JobState.Status.COMMITTED) {
+        if (isDryRun || state.status() == JobState.Status.ABORTED) {
           abortedJobs.add(job.getKey());
         }
       }
       states.put(job.getKey(), state);
     }
     return abortedJobs;
+  }
+
+  /** Aborts only the plan of {@code abandoned}, and returns the job's state afterwards. */
+  private JobState abortAbandonedJob(String jobId, JobState abandoned) {
+    new StateReconciler(table, jobId).reconcileState();
+    JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+    while (true) {
+      JobStateMachine.Observation current = stateMachine.resolveState();
+      if (current.state().hasEnded() || !current.state().planId().equals(abandoned.planId())) {
+        return current.state();
+      }
+      stateMachine.writeState(
+          current,
+          current
+              .state()
+              .toAborted(
+                  "it was abandoned; its deadline was "
+                      + Instant.ofEpochMilli(abandoned.deadlineMillis())));
+    }
   }
 
   /** Reads the head and its references, and refuses all damage before anything is deleted. */
@@ -226,7 +250,7 @@ public final class GarbageCollector {
           if (!isDryRun) {
             head.ifPresent(table::ensurePointerRecord);
           }
-          return new Evidence(head, files);
+          return new Evidence(head, files, new EvidenceValidator(table, head));
         });
   }
 
@@ -268,7 +292,8 @@ public final class GarbageCollector {
    * Deletes the metadata files that recently left the metadata log. Their pointer records name
    * them.
    */
-  private void deleteRecentOldMetadata(TableHead head, Deleter deleter) {
+  private void deleteRecentOldMetadata(
+      TableHead head, EvidenceValidator validator, Deleter deleter) {
     Predicate<Location> isOldMetadata = findOldMetadata(Optional.of(head));
     for (long number = head.getNumber() - head.getMetadataFileNames().size();
         number > 0;
@@ -284,6 +309,7 @@ public final class GarbageCollector {
       if (file.isEmpty()) {
         return;
       }
+      validator.validateTable();
       deleter.deleteObjects(List.of(file.get()));
     }
   }
@@ -313,11 +339,14 @@ public final class GarbageCollector {
         prefix ->
             lister.forEachPage(
                 prefix,
-                objects ->
-                    deleter.deleteObjects(
-                        objects.stream()
-                            .filter(object -> isGarbage.test(object.location()))
-                            .toList())));
+                objects -> {
+                  List<ObjectInfo> garbage =
+                      objects.stream().filter(object -> isGarbage.test(object.location())).toList();
+                  if (!garbage.isEmpty()) {
+                    evidence.validator().validateJob(jobId, state);
+                    deleter.deleteObjects(garbage);
+                  }
+                }));
     lister.forEachPage(
         layout.getStatesPrefix().resolve(jobId),
         objects ->

@@ -7,13 +7,17 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.AvroRewriter;
 import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.ManifestDescriptor;
@@ -21,18 +25,19 @@ import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -47,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the retained versions and the ended jobs of a table to an independent table at another
  * location. Jobs and maintenance may run on the source meanwhile. Repeating a copy transfers only
- * what is new. The source may itself have been moved by other means.
+ * what the target lacks. The source may itself have been moved by other means.
  */
 public final class TableCopier {
   private static final int BUFFERED_MEBIBYTE_LIMIT = 512;
@@ -96,17 +101,21 @@ public final class TableCopier {
 
   private CopyReport copyVersions() {
     TableHead previous = target.findHead().orElse(null);
-    Map<String, JobState> targetStates = new JobInspector(target).listStates();
+    Map<String, JobState> targetStates = new TreeMap<>(new JobInspector(target).listStates());
     TableHead head = source.loadHeadOfAnyLocation();
-    checkTarget(head, previous, targetStates.values());
-    head = copySnapshots(head);
+    new PointerHistory(source).checkHead(Optional.of(head));
+    checkTarget(head, previous, targetStates);
+    head = copySnapshots(head, targetStates);
     new PrefixLister(source).awaitFreshListings();
     List<String> skippedJobs = copyJobs(head, targetStates);
+    Location metadataFile = target.getLayout().getMetadataFile(head.pointerValue());
+    byte[] metadata =
+        MetadataEditor.encodeCopy(
+            head.metadata(), target.getLayout().root(), uri -> resolveFile(target, uri).uri());
+    checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
     if (previous == null || !previous.pointerValue().equals(head.pointerValue())) {
-      target.writeFile(
-          target.getLayout().getMetadataFile(head.pointerValue()),
-          MetadataEditor.encodeCopy(
-              head.metadata(), target.getLocation(), uri -> resolveFile(target, uri).uri()));
+      target.writeFile(metadataFile, metadata);
+
       if (!target.applyUpdate(
               new PointerUpdate(
                   previous == null ? null : previous.pointerEtag(), head.pointerValue()))
@@ -128,17 +137,62 @@ public final class TableCopier {
         skippedJobs);
   }
 
+  private void checkCopy(List<Snapshot> snapshots) {
+    SnapshotChecker checker = new SnapshotChecker(target);
+    for (Snapshot snapshot : snapshots) {
+      Optional<String> damage = checker.findDamage(snapshot);
+      if (damage.isPresent()) {
+        throw StagewriteException.of(
+            ErrorCode.CONFLICT,
+            "Version %d of the copy %s is incomplete: %s. Run copy again",
+            snapshot.sequenceNumber(),
+            target.getLocation(),
+            damage.get());
+      }
+    }
+  }
+
   private void checkTarget(
-      TableHead head, @Nullable TableHead previous, Collection<JobState> targetStates) {
-    boolean hasOwnJob =
-        targetStates.stream()
-            .anyMatch(
-                state ->
-                    !state.hasEnded() || StateReconciler.findExclusion(state, head).isPresent());
-    if (hasOwnJob || (previous != null && !isAncestor(previous, head))) {
+      TableHead head, @Nullable TableHead previous, Map<String, JobState> targetStates) {
+    List<String> ownJobs =
+        targetStates.entrySet().stream()
+            .filter(job -> !TableLayout.isInspection(job.getKey()))
+            .filter(
+                job ->
+                    !job.getValue().hasEnded()
+                        || StateReconciler.findExclusion(job.getValue(), head).isPresent())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!ownJobs.isEmpty() || (previous != null && !isAncestor(previous, head))) {
       throw StagewriteException.ofInvalidInput(
-          "%s holds a table that is not an unchanged earlier copy of %s",
-          target.getLocation(), source.getLocation());
+          "%s holds a table that is not an unchanged earlier copy of %s%s",
+          target.getLocation(),
+          source.getLocation(),
+          ownJobs.isEmpty() ? "" : ": it has the unfinished or additional jobs " + ownJobs);
+    }
+  }
+
+  /**
+   * Deletes each ABORTED state of the target whose id is published in the source. Cleanup of the
+   * target would delete that job's copied files; without a state it keeps them.
+   */
+  private void deleteSupersededStates(TableHead head, Map<String, JobState> targetStates) {
+    List<String> abortedJobs =
+        targetStates.entrySet().stream()
+            .filter(job -> job.getValue().status() == JobState.Status.ABORTED)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<String, JobState> sourceStates = JobStateMachine.findStates(source, abortedJobs);
+    for (String jobId : abortedJobs) {
+      JobState state = sourceStates.get(jobId);
+      if (head.hasPublished(jobId) || (state != null && state.result() != null)) {
+        targetStates.remove(jobId);
+        for (ObjectStore.DeleteFailure failure :
+            target.getStore().deleteObjects(List.of(target.getLayout().getJobState(jobId)))) {
+          throw StagewriteException.of(
+              ErrorCode.FAILURE, "Cannot delete %s: %s", failure.location(), failure.reason());
+        }
+      }
     }
   }
 
@@ -154,7 +208,8 @@ public final class TableCopier {
   }
 
   /** Returns the head that was copied, which is a later one if cleanup deleted a file meanwhile. */
-  private TableHead copySnapshots(TableHead head) {
+  private TableHead copySnapshots(TableHead head, Map<String, JobState> targetStates) {
+    deleteSupersededStates(head, targetStates);
     try {
       head.metadata().snapshots().forEach(snapshot -> copySnapshot(head, snapshot));
       return head;
@@ -164,37 +219,58 @@ public final class TableCopier {
       if (newHead.pointerValue().equals(head.pointerValue())) {
         throw e;
       }
-      return copySnapshots(newHead);
+      return copySnapshots(newHead, targetStates);
     }
   }
 
-  /** A list or manifest is written after what it references, so an existing one is complete. */
+  /**
+   * An existing list or manifest proves nothing about its files, which the target may have lost.
+   */
   private void copySnapshot(TableHead head, Snapshot snapshot) {
-    Location copy = resolveFile(target, snapshot.manifestListLocation());
-    if (target.getStore().headObject(copy).isPresent()) {
-      return;
-    }
     byte[] content =
         source.getStore().readObject(resolveFile(source, snapshot.manifestListLocation()));
+    List<ManifestDescriptor> manifests = SnapshotFiles.decodeManifestList(snapshot, content);
     parallelism
         .limitTo(MANIFEST_CONCURRENCY)
         .forEach(
-            SnapshotFiles.decodeManifestList(snapshot, content).stream()
+            manifests.stream()
                 .filter(manifest -> !manifestCopies.containsKey(manifest.location().uri()))
                 .toList(),
             manifest ->
                 manifestCopies.put(
                     manifest.location().uri(),
-                    target
-                        .getStore()
-                        .headObject(resolveFile(target, manifest.location().uri()))
-                        .orElseGet(
-                            () ->
-                                copyManifest(
-                                    manifest, head.getSpec(snapshot, manifest.specId())))));
-    target.writeFile(
-        copy,
-        AvroRewriter.relocateManifestList(content, uri -> requireNonNull(manifestCopies.get(uri))));
+                    copyManifest(manifest, head.getSpec(snapshot, manifest.specId()))));
+    Location copy = resolveFile(target, snapshot.manifestListLocation());
+    List<Long> sizes =
+        manifests.stream()
+            .map(
+                manifest ->
+                    requireNonNull(manifestCopies.get(manifest.location().uri())).sizeBytes())
+            .toList();
+    if (findIntactCopy(copy)
+        .filter(
+            list ->
+                SnapshotFiles.decodeManifestList(snapshot, list).stream()
+                    .map(ManifestDescriptor::sizeBytes)
+                    .toList()
+                    .equals(sizes))
+        .isEmpty()) {
+      target.writeFile(
+          copy,
+          AvroRewriter.relocateManifestList(
+              content, uri -> requireNonNull(manifestCopies.get(uri))));
+    }
+  }
+
+  /** Returns the content of a list or manifest of the target, unless it is missing or corrupt. */
+  private Optional<byte[]> findIntactCopy(Location location) {
+    Optional<byte[]> content = target.getStore().getObject(location).map(StoredObject::content);
+    try {
+      content.ifPresent(bytes -> AvroHeader.verifyChecksum(location, bytes));
+      return content;
+    } catch (StagewriteException e) {
+      return Optional.empty();
+    }
   }
 
   private ObjectInfo copyManifest(ManifestDescriptor manifest, PartitionSpec spec) {
@@ -216,6 +292,10 @@ public final class TableCopier {
         });
     parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
     Location copy = resolveFile(target, original.uri());
+    Optional<byte[]> existing = findIntactCopy(copy);
+    if (existing.isPresent()) {
+      return new ObjectInfo(copy, existing.get().length, "");
+    }
     byte[] newContent =
         AvroRewriter.relocateManifest(
             content,
@@ -279,7 +359,7 @@ public final class TableCopier {
           CommitResult result = CommitResult.of(snapshot);
           String jobId = result.jobId();
           JobState state = states.get(jobId);
-          if (state != null && !targetStates.containsKey(jobId)) {
+          if (state != null && !state.planId().equals(StateReconciler.UNKNOWN)) {
             copyMissingObjects(layout -> layout.getPlanPrefix(jobId, state.planId()), name -> true);
             copyMissingObjects(layout -> layout.getStageRecordPrefix(jobId), name -> true);
           }
@@ -337,6 +417,6 @@ public final class TableCopier {
   }
 
   private static Location resolveFile(Table table, String uri) {
-    return table.getLocation().resolve(TableLayout.getRelativePath(uri));
+    return table.getLayout().root().resolve(TableLayout.getRelativePath(uri));
   }
 }

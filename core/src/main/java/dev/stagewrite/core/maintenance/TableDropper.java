@@ -158,7 +158,7 @@ public final class TableDropper {
             List<ObjectInfo> ownObjects = new ArrayList<>();
             for (ObjectInfo object : objects) {
               if (OWN_PATH_PATTERN
-                  .matcher(table.getLocation().relativize(object.location()).orElse(""))
+                  .matcher(layout.root().relativize(object.location()).orElse(""))
                   .matches()) {
                 ownObjects.add(object);
                 hasFoundObject.set(true);

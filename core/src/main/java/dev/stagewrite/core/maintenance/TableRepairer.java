@@ -6,18 +6,19 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
-import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.DiscardedVersions;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves a contradiction between the version pointer, the pointer records and the job states
- * (rule 26). It deletes nothing, changes nothing in an intact table, and can be repeated.
+ * (rule 26). It deletes nothing, and can be interrupted and repeated.
  */
 public final class TableRepairer {
   /**
@@ -48,6 +49,7 @@ public final class TableRepairer {
    * @param version the current version afterwards
    * @param repairedJobs the jobs whose state was rewritten to agree with the table
    * @param discardedJobs committed jobs that the accepted pointer lacks; they are now aborted
+   * @param restartedJobs unfinished jobs whose staged batches were discarded
    * @param droppedVersions versions of the accepted pointer of which a file no longer exists
    */
   public record RepairReport(
@@ -57,6 +59,7 @@ public final class TableRepairer {
       long version,
       List<String> repairedJobs,
       List<String> discardedJobs,
+      List<String> restartedJobs,
       List<Long> droppedVersions) {}
 
   /** The state of a job; {@code state} is null if the record is corrupt. */
@@ -91,13 +94,14 @@ public final class TableRepairer {
             .filter(
                 current ->
                     parseNumber(current) > newestValue.map(TableRepairer::parseNumber).orElse(0L))
-            .filter(current -> store.headObject(layout.getMetadataFile(current)).isPresent())
+            .filter(current -> store.getObject(layout.getMetadataFile(current)).isPresent())
             .or(() -> newestValue)
             .or(() -> currentValue)
             .orElseThrow(table::describeAbsence);
     TableHead head = readHead(value);
     Map<String, Long> excludedJobs = findExcludedJobs(states, head);
-    if (!excludedJobs.isEmpty()) {
+    if (!excludedJobs.values().stream()
+        .allMatch(version -> DiscardedVersions.isDiscarded(head, version))) {
       throw StagewriteException.of(
           ErrorCode.CORRUPT_DATA,
           "Table %s cannot be repaired without loss: its last committed metadata, %s, lacks the committed jobs %s. To see what keeping the current pointer discards, run: stagewrite repair --table %s --accept-pointer --dry-run",
@@ -106,32 +110,52 @@ public final class TableRepairer {
           excludedJobs.keySet(),
           table.getLocation());
     }
-    if (!isDryRun && !currentValue.equals(Optional.of(value))) {
-      publishUpdate(new PointerUpdate(pointer.map(StoredObject::etag).orElse(null), value));
+    if (!currentValue.equals(Optional.of(value))) {
+      Optional<String> damage = new SnapshotChecker(table).findDamage(head.getSnapshot(null));
+      if (damage.isPresent()) {
+        throw StagewriteException.of(
+            ErrorCode.CORRUPT_DATA,
+            "Table %s cannot be repaired without loss: its last committed version, %d, is incomplete: %s. Restore that file from a backup. Otherwise %s: stagewrite repair --table %1$s --accept-pointer --dry-run",
+            table.getLocation(),
+            head.getCurrentVersion(),
+            damage.get(),
+            currentValue.isPresent()
+                ? "keep the current pointer, as after a restore"
+                : "write the name of an earlier metadata file, without .metadata.json, to "
+                    + layout.getPointer()
+                    + ", and accept it");
+      }
+      if (!isDryRun) {
+        publishUpdate(new PointerUpdate(pointer.map(StoredObject::etag).orElse(null), value));
+      }
     }
+    if (!isDryRun) {
+      ensurePointerRecord();
+    }
+    List<String> discardedJobs = abortJobs(states, excludedJobs, isDryRun);
     return new RepairReport(
         isDryRun,
         currentValue.orElse(null),
         value,
         head.getCurrentVersion(),
         repairStates(states, head, isDryRun),
+        discardedJobs,
         List.of(),
         List.of());
   }
 
   /**
    * Keeps the version that the pointer names, and discards every later update. Neither their
-   * version numbers nor their job ids are used again.
+   * version numbers nor their job ids are used again. Unfinished jobs start again, because a backup
+   * does not hold their records from one moment.
    */
   public RepairReport acceptPointer(boolean isDryRun) {
     table.checkNotDropping(store.getObject(layout.getDropMarker()));
     lister.awaitFreshListings();
     Map<String, StoredState> states = readStates();
     Optional<String> newestValue = findNewestValue(states);
-    long lastNumber =
-        Math.max(
-            listRecordNumbers().stream().findFirst().orElse(0L),
-            newestValue.map(TableRepairer::parseNumber).orElse(0L));
+    long lastRecordNumber = listRecordNumbers().stream().findFirst().orElse(0L);
+    NavigableMap<Long, List<String>> values = history.listValues();
     Optional<StoredObject> pointer = store.getObject(layout.getPointer());
     String value =
         pointer
@@ -142,49 +166,125 @@ public final class TableRepairer {
                         "%s is missing or unreadable, so it cannot be accepted. Run repair without --accept-pointer to restore it",
                         layout.getPointer()));
     TableHead head = readHead(value);
+    List<Snapshot> droppedSnapshots = findIncompleteSnapshots(head);
+    DiscardedHistory discarded =
+        new DiscardedHistory(table, head, values.tailMap(head.getNumber(), false), newestValue);
     Map<String, Long> discardedJobs = findExcludedJobs(states, head);
-    List<Snapshot> droppedSnapshots = new SnapshotChecker(table).findIncompleteSnapshots(head);
+    long lastNumber = Math.max(lastRecordNumber, discarded.getLastNumber());
+    long lastVersion =
+        discardedJobs.values().stream().reduce(discarded.getLastVersion(lastNumber), Math::max);
+    discardedJobs.putAll(
+        discarded.findUnrecordedJobs(
+            jobId -> !states.containsKey(jobId), jobId -> isUnfinished(states.get(jobId))));
     boolean isOutdated =
         lastNumber > head.getNumber()
             || newestValue
                 .filter(newest -> parseNumber(newest) == head.getNumber() && !newest.equals(value))
                 .isPresent();
-    String newValue = value;
-    if (!isDryRun && (isOutdated || !discardedJobs.isEmpty() || !droppedSnapshots.isEmpty())) {
-      // The states come first: after the update, a discarded version looks like an expired one.
-      for (String jobId : discardedJobs.keySet()) {
-        StoredState stored = requireNonNull(states.get(jobId));
-        writeState(
-            jobId,
-            stored,
-            requireNonNull(stored.state())
-                .toAborted(
-                    "repair --accept-pointer discarded its version " + discardedJobs.get(jobId)));
+    TableHead newHead = head;
+    if (!isDryRun) {
+      if (isOutdated
+          || !discardedJobs.isEmpty()
+          || !droppedSnapshots.isEmpty()
+          || states.values().stream().anyMatch(TableRepairer::isUnfinished)) {
+        // This update excludes every restored intent. It comes before the states: its metadata
+        // names the discarded versions, so either form of repair can finish an interrupted one.
+        MetadataEditor editor = new MetadataEditor(table, head);
+        DiscardedVersions.discardVersions(editor, head, lastVersion);
+        editor.removeSnapshots(
+            droppedSnapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet()));
+        PointerUpdate update = table.prepareUpdate(pointer.orElseThrow().etag(), lastNumber + 1);
+        table.writeMetadata(update, editor);
+        table.ensurePointerRecord(head);
+        publishUpdate(update);
+        newHead = readHead(update.pointerValue());
       }
-      MetadataEditor editor = new MetadataEditor(table, head);
-      discardedJobs.values().forEach(editor::reserveSequenceNumber);
-      editor.removeSnapshots(
-          droppedSnapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet()));
-      PointerUpdate update =
-          table.prepareUpdate(
-              pointer.orElseThrow().etag(), Math.max(lastNumber, head.getNumber()) + 1);
-      newValue = update.pointerValue();
-      Location metadataFile = layout.getMetadataFile(newValue);
-      store.putObject(
-          metadataFile,
-          Payload.of(editor.encodeMetadata(metadataFile)).withReserveAccess(),
-          WriteCondition.NONE);
-      publishUpdate(update);
+      ensurePointerRecord();
     }
-    states.keySet().removeAll(discardedJobs.keySet());
+    List<String> abortedJobs = abortJobs(states, discardedJobs, isDryRun);
+    List<String> repairedJobs = repairStates(states, newHead, isDryRun);
+    List<String> restartedJobs =
+        states.keySet().stream()
+            .filter(jobId -> isUnfinished(states.get(jobId)) && !head.hasPublished(jobId))
+            .filter(jobId -> isDryRun || restartStages(jobId))
+            .toList();
     return new RepairReport(
         isDryRun,
         value,
-        newValue,
+        newHead.pointerValue(),
         head.getCurrentVersion(),
-        repairStates(states, readHead(newValue), isDryRun),
-        List.copyOf(discardedJobs.keySet()),
+        repairedJobs,
+        abortedJobs,
+        restartedJobs,
         droppedSnapshots.stream().map(Snapshot::sequenceNumber).toList());
+  }
+
+  private static boolean isUnfinished(@Nullable StoredState stored) {
+    return stored != null && stored.state() != null && !stored.state().hasEnded();
+  }
+
+  /** Returns the snapshots of which a file is missing or corrupt; refuses if the current one is. */
+  private List<Snapshot> findIncompleteSnapshots(TableHead head) {
+    SnapshotChecker checker = new SnapshotChecker(table);
+    Optional<String> damage = checker.findDamage(head.getSnapshot(null));
+    if (damage.isPresent()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Pointer %s cannot be accepted, because its version %d is incomplete: %s",
+          head.pointerValue(),
+          head.getCurrentVersion(),
+          damage.get());
+    }
+    return head.metadata().snapshots().stream()
+        .filter(snapshot -> snapshot.sequenceNumber() != head.getCurrentVersion())
+        .filter(snapshot -> checker.findDamage(snapshot).isPresent())
+        .toList();
+  }
+
+  /**
+   * Aborts the jobs of discarded {@code versions}, removes them from {@code states}, and returns
+   * them.
+   */
+  private List<String> abortJobs(
+      Map<String, StoredState> states, Map<String, Long> versions, boolean isDryRun) {
+    versions.forEach(
+        (jobId, version) -> {
+          StoredState stored = states.remove(jobId);
+          JobState state =
+              stored == null
+                  ? StateReconciler.createUnknownState(table.getEnvironment().clock().millis())
+                  : requireNonNull(stored.state());
+          JobState aborted =
+              state.toAborted("repair --accept-pointer discarded its version " + version);
+          if (!isDryRun
+              && !tryWriteState(jobId, stored, aborted)
+              && new JobStateMachine(table, jobId).readState().state().status()
+                  != JobState.Status.ABORTED) {
+            throw describeRace(layout.getJobState(jobId));
+          }
+        });
+    return List.copyOf(versions.keySet());
+  }
+
+  /** Gives every stage a new generation, and returns false if the job has ended or has none. */
+  private boolean restartStages(String jobId) {
+    JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+    while (true) {
+      JobStateMachine.Observation current = stateMachine.resolveState();
+      JobState state = current.state();
+      if (state.hasEnded() || state.generations().isEmpty()) {
+        return false;
+      }
+      List<Long> generations =
+          state.generations().stream().map(unused -> Job.drawGeneration(table)).toList();
+      if (stateMachine.writeState(current, state.toGenerations(generations)).isPresent()) {
+        return true;
+      }
+    }
+  }
+
+  private void ensurePointerRecord() {
+    table.findHead().ifPresent(table::ensurePointerRecord);
   }
 
   private Map<String, StoredState> readStates() {
@@ -290,7 +390,7 @@ public final class TableRepairer {
     // Of two committers' metadata for one version, cleanup keeps only the winner's manifest list.
     return result != null
         && result.version() == snapshot.sequenceNumber()
-        && store.headObject(Location.parse(snapshot.manifestListLocation())).isPresent();
+        && store.getObject(Location.parse(snapshot.manifestListLocation())).isPresent();
   }
 
   private TableHead readHead(String value) {
@@ -374,12 +474,6 @@ public final class TableRepairer {
     return repairedJobs;
   }
 
-  private void writeState(String jobId, StoredState previous, JobState next) {
-    if (!tryWriteState(jobId, previous, next)) {
-      throw describeRace(layout.getJobState(jobId));
-    }
-  }
-
   private boolean tryWriteState(String jobId, @Nullable StoredState previous, JobState next) {
     return new JobStateMachine(table, jobId)
         .writeState(
@@ -395,7 +489,6 @@ public final class TableRepairer {
             .equals(Optional.of(update.pointerValue()))) {
       throw describeRace(layout.getPointer());
     }
-    table.createPointerRecord(update.pointerValue());
   }
 
   private static StagewriteException describeRace(Location location) {

@@ -8,8 +8,6 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
@@ -221,12 +219,8 @@ public final class VersionManager {
       edit.accept(editor);
       PointerUpdate update = table.prepareUpdate(head);
       Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
-      table
-          .getStore()
-          .putObject(
-              metadataFile,
-              Payload.of(editor.encodeMetadata(metadataFile)).withReserveAccess(),
-              WriteCondition.NONE);
+      table.writeMetadata(update, editor);
+
       table.ensurePointerRecord(head);
       if (publishUpdate(head, update, metadataFile)) {
         return change.report();

@@ -2,11 +2,14 @@ package dev.stagewrite.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The object {@code metadata/version-hint.text} as the version pointer (rules 4 to 6). */
@@ -45,9 +48,50 @@ record ObjectPointer(Table table) implements VersionPointer {
     return head == null || head.pointerEtag().equals(update.baseEtag());
   }
 
-  /** Once this request is answered the pointer has left the base, so no delayed copy applies. */
+  /**
+   * Once the last request is answered the pointer has left the base, so no delayed copy applies. A
+   * restored intent can lack its files; it is excluded by an update that changes nothing.
+   */
   @Override
   public void resolveUpdate(PointerUpdate update) {
-    applyUpdate(update);
+    Optional<String> damage = findDamage(update);
+    if (damage.isEmpty()) {
+      applyUpdate(update);
+      return;
+    }
+    TableHead head = table.findHead().orElse(null);
+    if (!canApply(update, head)) {
+      return;
+    }
+    if (head == null) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "The first version of table %s is incomplete, and was not published: %s. Restore that file, or run: stagewrite drop --table %1$s",
+          table.getLocation(),
+          damage.get());
+    }
+    PointerUpdate fence = table.prepareUpdate(head);
+    table.writeMetadata(fence, new MetadataEditor(table, head));
+    table.ensurePointerRecord(head);
+    if (applyUpdate(fence)) {
+      table.createPointerRecord(fence.pointerValue());
+    }
+  }
+
+  /** Describes a missing or corrupt file among those that {@code update} adds to the table. */
+  private Optional<String> findDamage(PointerUpdate update) {
+    Location location = table.getLayout().getMetadataFile(update.pointerValue());
+    Snapshot snapshot;
+    try {
+      snapshot =
+          Table.parseMetadata(location, table.getStore().readObject(location)).currentSnapshot();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.OBJECT_CHANGED && e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+    return new SnapshotChecker(table)
+        .findDamage(snapshot, manifest -> manifest.snapshotId() == snapshot.snapshotId());
   }
 }

@@ -9,6 +9,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table {
   private final Environment environment;
+
+  /** The keys below the location as the caller spelled it. */
   private final TableLayout layout;
+
+  private @Nullable TableLayout recordedLayout;
   private final boolean ignoresDropMarker;
 
   private final Location location;
@@ -97,8 +102,40 @@ public final class Table {
     }
   }
 
+  /**
+   * Returns the table's keys. Those of a local table are below the location in its metadata, so
+   * that no manifest depends on a symbolic link or mount point through which one writer reached it.
+   */
   public TableLayout getLayout() {
-    return layout;
+    return location.isLocal() ? getRecordedLayout() : layout;
+  }
+
+  private synchronized TableLayout getRecordedLayout() {
+    if (recordedLayout == null) {
+      recordedLayout = readRecordedLayout();
+    }
+    return recordedLayout;
+  }
+
+  private TableLayout readRecordedLayout() {
+    try {
+      return followPointer(
+              (pointerObject, file) ->
+                  getStore()
+                      .getObject(file)
+                      .map(
+                          object ->
+                              Location.parse(parseMetadata(file, object.content()).location())))
+          .filter(layout::isRoot)
+          .map(TableLayout::new)
+          .orElse(layout);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA && e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      // A damaged table accepts no commit, and repair and drop need its keys.
+      return layout;
+    }
   }
 
   /** Returns a read-only Iceberg {@code FileIO} on the table's store. */
@@ -152,6 +189,14 @@ public final class Table {
     }
     return StagewriteException.ofInvalidInput(
         "No table at %s: %s does not exist", getLocation(), layout.getPointer());
+  }
+
+  /** Returns the error of a command whose evidence is of an earlier table at this location. */
+  public StagewriteException describeReplacement() {
+    return StagewriteException.of(
+        ErrorCode.CONFLICT,
+        "Table %s was dropped, restored or replaced by a copy while this command ran. Run it again",
+        location);
   }
 
   /** Returns the error for stored objects that contradict each other (rule 26). */
@@ -275,19 +320,51 @@ public final class Table {
    * update.
    */
   public void createPointerRecord(String pointerValue) {
+    createPointerRecord(TableHead.parseNumber(pointerValue).orElseThrow(), pointerValue);
+  }
+
+  private void createPointerRecord(long number, String pointerValue) {
     getStore()
         .putObject(
-            layout.getPointerRecord(TableHead.parseNumber(pointerValue).orElseThrow()),
+            layout.getPointerRecord(number),
             Payload.of(PointerRecord.FORMAT.encodeRecord(new PointerRecord(pointerValue)))
                 .withReserveAccess(),
             WriteCondition.IF_ABSENT);
   }
 
-  /** Creates the record of {@code head} if its writer has not, so that the records have no gap. */
+  /**
+   * Creates the record of {@code head} if its writer has not, so that the records have no gap.
+   * Before it come those of release 0.1.0's updates, and of the numbers that a repair skipped.
+   */
   public void ensurePointerRecord(TableHead head) {
-    if (!head.hasPointerRecord()) {
-      createPointerRecord(head.pointerValue());
+    if (head.hasPointerRecord()) {
+      return;
     }
+    List<String> loggedValues =
+        head.metadata().previousFiles().stream()
+            .map(
+                entry ->
+                    getLayout().getMetadataPrefix().resolve(Location.parse(entry.file()).getName()))
+            .flatMap(file -> getLayout().findPointerValue(file).stream())
+            .toList();
+    if (!head.hasChecksum()) {
+      environment.parallelism().forEach(loggedValues, this::createPointerRecord);
+    }
+    long firstNumber =
+        loggedValues.isEmpty()
+            ? head.getNumber()
+            : TableHead.parseNumber(loggedValues.get(loggedValues.size() - 1)).orElseThrow() + 1;
+    for (long number = firstNumber; number <= head.getNumber(); number++) {
+      createPointerRecord(number, head.pointerValue());
+    }
+  }
+
+  /** Writes the metadata file of an update that adds no snapshot, even to a full store. */
+  public void writeMetadata(PointerUpdate update, MetadataEditor editor) {
+    Location file = getLayout().getMetadataFile(update.pointerValue());
+    getStore()
+        .putObject(
+            file, Payload.of(editor.encodeMetadata(file)).withReserveAccess(), WriteCondition.NONE);
   }
 
   /** Writes an immutable file whose name no other writer uses. */

@@ -13,11 +13,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableCopierTest {
   private static final Location BACKUP = Location.parse("s3://backup/of/invoices");
@@ -142,6 +146,70 @@ class TableCopierTest {
         ErrorCode.INVALID_INPUT,
         "not an unchanged earlier copy");
     assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data/first/", "/metadata/first/"})
+  void replacesFilesThatTargetLost(String lostPrefix) {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(location -> location.uri().startsWith(BACKUP + lostPrefix));
+    fixture.commitJob("second", APPEND, "b");
+    TableCopier.copyTable(fixture.table, openBackup());
+
+    fixture
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(location -> location.uri().startsWith(TestTable.LOCATION + lostPrefix));
+    TableCopier.copyTable(openBackup(), fixture.table);
+
+    assertThat(fixture.readVersion(1)).containsExactly("a");
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void cleanupOfTargetKeepsFilesOfJobThatWasAbortedThere() {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      TableCopier.copyTable(fixture.table, openBackup());
+      openBackup()
+          .writeFile(
+              openBackup().getLayout().getJobState("second"),
+              JobState.FORMAT.encodeRecord(
+                  fixture.stageJob("second", APPEND, "b").getLoadedState().toAborted("test")));
+      new Committer(Job.load(fixture.table, "second")).commitJob();
+      Runnable collectTarget =
+          () -> {
+            try {
+              new GarbageCollector(openBackup()).collectTable(false);
+            } catch (StagewriteException e) {
+              // The states of a copy precede its pointer.
+              assertThat(e.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA);
+            }
+          };
+      Table target = fixture.openHandle(TestTable.runAtStep(step, wasReached, collectTarget));
+
+      TableCopier.copyTable(fixture.table, Table.at(target.getEnvironment(), BACKUP));
+
+      restoreBackup();
+      assertThat(fixture.readRows()).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void ignoresUnfinishedInspectionOfTarget() {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture.openJob(TableLayout.INSPECTION_JOB_PREFIX + "1", APPEND, 1);
+
+    assertThat(TableCopier.copyTable(openBackup(), fixture.table).version()).isEqualTo(1);
   }
 
   private Table openBackup() {

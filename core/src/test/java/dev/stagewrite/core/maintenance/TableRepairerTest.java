@@ -111,7 +111,20 @@ class TableRepairerTest {
     fixture.fault = TestTable.NO_FAULT;
     Map<Location, StoredObject> objects = Map.copyOf(fixture.store.getObjects());
     assertThat(repairer.restorePointer(false).version()).isEqualTo(1);
-    assertThat(repairer.acceptPointer(false).discardedJobs()).isEmpty();
+    assertThat(repairer.acceptPointer(true).discardedJobs()).isEmpty();
+    assertThat(fixture.store.getObjects()).isEqualTo(objects);
+
+    // A restored backup has the same objects, so the intent is excluded and the job starts again.
+    TableRepairer.RepairReport report = repairer.acceptPointer(false);
+    assertThat(report.discardedJobs()).isEmpty();
+    assertThat(report.restartedJobs()).containsExactly("interrupted");
+    collector.collectTable(false);
+    assertThat(fixture.readRows()).containsExactly("a");
+    fixture.commitJob("interrupted", APPEND, "b");
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+
+    objects = Map.copyOf(fixture.store.getObjects());
+    repairer.acceptPointer(false);
     assertThat(fixture.store.getObjects()).isEqualTo(objects);
   }
 

@@ -1,0 +1,85 @@
+package dev.stagewrite.core.table;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.BoundedRead;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.iceberg.Snapshot;
+
+/** Checks that the files of snapshots exist with their sizes. Not thread-safe. */
+public final class SnapshotChecker {
+  private final Table table;
+  private final ObjectStore store;
+  private final Set<Location> completeManifests = new HashSet<>();
+
+  public SnapshotChecker(Table table) {
+    this.table = table;
+    this.store = table.getStore();
+  }
+
+  /** Describes a missing or corrupt file of {@code snapshot}, or returns empty if it has none. */
+  public Optional<String> findDamage(Snapshot snapshot) {
+    return findDamage(snapshot, manifest -> true);
+  }
+
+  /** As {@link #findDamage(Snapshot)}, for the manifests that {@code filter} accepts. */
+  Optional<String> findDamage(Snapshot snapshot, Predicate<ManifestDescriptor> filter) {
+    try {
+      for (ManifestDescriptor manifest : SnapshotFiles.readManifestList(store, snapshot)) {
+        if (filter.test(manifest) && !completeManifests.contains(manifest.location())) {
+          checkDataFiles(manifest);
+          completeManifests.add(manifest.location());
+        }
+      }
+      return Optional.empty();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.OBJECT_CHANGED && e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkDataFiles(ManifestDescriptor manifest) {
+    Map<Location, Long> sizes = new TreeMap<>();
+    SnapshotFiles.forEachLiveFileSize(
+        manifest,
+        store.readObject(manifest.location()),
+        file -> sizes.put(Location.parse(file.location()), file.fileSizeInBytes()));
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            List.copyOf(sizes.entrySet()), file -> checkDataFile(file.getKey(), file.getValue()));
+  }
+
+  /** A response to HEAD has no error code, so only a GET tells absence from a gateway's 404. */
+  private void checkDataFile(Location location, long expectedSizeBytes) {
+    long sizeBytes =
+        store
+            .headObject(location)
+            .map(ObjectInfo::sizeBytes)
+            .or(() -> store.getBoundedObject(location, 0).map(BoundedRead::sizeBytes))
+            .orElseThrow(
+                () ->
+                    StagewriteException.of(
+                        ErrorCode.OBJECT_CHANGED, "Object %s does not exist", location));
+    if (sizeBytes != expectedSizeBytes) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Object %s has sizeBytes=%d; expected %d",
+          location,
+          sizeBytes,
+          expectedSizeBytes);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package dev.stagewrite.core.maintenance;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.ReleasedFormat;
+import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups that are not from one moment, and repairs that are interrupted. */
+class RestoreTest {
+  private TestTable fixture = new TestTable();
+  private final Location pointer = fixture.table.getLayout().getPointer();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openJobDoesNotReplaceUpgradedTableWithoutPointer(boolean isPlannedFirst) {
+    if (isPlannedFirst) {
+      fixture.stageJob("open", APPEND, "c");
+    }
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    Job job =
+        isPlannedFirst ? Job.load(fixture.table, "open") : fixture.stageJob("open", APPEND, "c");
+    deleteObjects("_pointers/1");
+    fixture.store.getObjects().remove(pointer);
+
+    assertFailure(
+        () -> new Committer(job).commitJob(), ErrorCode.CORRUPT_DATA, "stagewrite repair");
+
+    new TableRepairer(fixture.table).restorePointer(false);
+    new Committer(job).commitJob();
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void firstUpdateRecordsThoseOfPreviousRelease() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] backup = fixture.store.readObject(pointer);
+    fixture.commitJob("second", APPEND, "b");
+    fixture.commitJob("third", APPEND, "c");
+    ReleasedFormat.downgradeTable(fixture);
+    fixture.commitJob("fourth", APPEND, "d");
+    fixture.table.writeFile(pointer, backup);
+
+    assertFailure(fixture.table::loadHead, ErrorCode.CORRUPT_DATA, "stagewrite repair");
+  }
+
+  @Test
+  void repairDoesNotPublishVersionWithoutFiles() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] backup = fixture.store.readObject(pointer);
+    fixture.commitJob("second", APPEND, "b");
+    deleteObjects("data/second/");
+    fixture.table.writeFile(pointer, backup);
+
+    assertFailure(
+        () -> new TableRepairer(fixture.table).restorePointer(false),
+        ErrorCode.CORRUPT_DATA,
+        "data/second/",
+        "--accept-pointer");
+    assertThat(fixture.store.readObject(pointer)).isEqualTo(backup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data/second/", "metadata/second/", "metadata/00002-"})
+  void intentWithoutFilesIsNotPublished(String lostPrefix) {
+    fixture.commitJob("first", APPEND, "a");
+    Job job = fixture.stageJob("second", APPEND, "b");
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.PUT && location.equals(pointer)) {
+            throw TestTable.createOutage();
+          }
+          return request.get();
+        };
+    assertFailure(() -> new Committer(job).commitJob(), ErrorCode.OUTCOME_UNKNOWN);
+    fixture.fault = TestTable.NO_FAULT;
+    deleteObjects(lostPrefix);
+
+    new GarbageCollector(fixture.table).collectTable(false);
+
+    assertThat(readStatus("second")).isEqualTo(JobState.Status.OPEN);
+    assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void acceptedPointerDiscardsCommitsThatOnlyMetadataShows() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] backup = fixture.store.readObject(pointer);
+    fixture.commitJob("second", APPEND, "b");
+    fixture.commitJob("third", APPEND, "c");
+    List.of("_states/second", "_states/third", "_pointers/2", "_pointers/3")
+        .forEach(this::deleteObjects);
+    fixture.table.writeFile(pointer, backup);
+
+    assertThat(new TableRepairer(fixture.table).acceptPointer(false).discardedJobs())
+        .containsExactly("second", "third");
+
+    assertThat(fixture.commitJob("next", APPEND, "d").version()).isEqualTo(4);
+    fixture.table.writeFile(pointer, backup);
+    assertFailure(fixture.table::loadHead, ErrorCode.CORRUPT_DATA, "stagewrite repair");
+    new TableRepairer(fixture.table).restorePointer(false);
+    assertThat(fixture.readRows()).containsExactly("a", "d");
+  }
+
+  @Test
+  void acceptedPointerDiscardsRecordsOfOpenJob() {
+    fixture.commitJob("first", APPEND, "a");
+    Job job = fixture.stageJob("open", APPEND, "b");
+
+    new TableRepairer(fixture.table).acceptPointer(false);
+
+    assertThat(Job.load(fixture.table, "open").findFragment(0, null)).isEmpty();
+    assertFailure(() -> new Committer(job).commitJob(), ErrorCode.CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptanceCanBeInterruptedAtEveryRequest(boolean isFollowedByAcceptance) {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      byte[] backup = fixture.store.readObject(pointer);
+      fixture.commitJob("expired", APPEND, "b");
+      fixture.commitJob("retained", APPEND, "c");
+      new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+      deleteObjects("_pointers/3");
+      fixture.table.writeFile(pointer, backup);
+      Table interrupted =
+          fixture.openHandle(
+              TestTable.runAtStep(
+                  step,
+                  wasReached,
+                  () -> {
+                    throw TestTable.createOutage();
+                  }));
+      try {
+        new TableRepairer(interrupted).acceptPointer(false);
+      } catch (StagewriteException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+      }
+
+      TableRepairer repairer = new TableRepairer(fixture.table);
+      long version =
+          (isFollowedByAcceptance ? repairer.acceptPointer(false) : repairer.restorePointer(false))
+              .version();
+
+      assertThat(List.of(readStatus("expired"), readStatus("retained")))
+          .as("step=%d", step)
+          .containsOnly(version == 1 ? JobState.Status.ABORTED : JobState.Status.COMMITTED);
+      assertThat(fixture.commitJob("next", APPEND, "d").version()).as("step=%d", step).isEqualTo(4);
+      new GarbageCollector(fixture.table).collectTable(false);
+      assertThat(fixture.readRows())
+          .isEqualTo(version == 1 ? List.of("a", "d") : List.of("a", "b", "c", "d"));
+      if (version == 1) {
+        assertThat(fixture.listPaths("_pointers/"))
+            .hasSize((int) fixture.table.loadHead().getNumber());
+      }
+    }
+  }
+
+  @Test
+  void versionIsDroppedOnlyIfGetConfirmsAbsence() {
+    fixture.commitJob("first", OVERWRITE, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    fixture.fault =
+        (operation, location, request) ->
+            operation == Operation.HEAD && location.uri().contains("data/first/")
+                ? Optional.empty()
+                : request.get();
+
+    assertThat(new TableRepairer(fixture.table).acceptPointer(false).droppedVersions()).isEmpty();
+  }
+
+  @Test
+  void commitThroughSymbolicLinkRecordsLocationOfTable(@TempDir Path directory) throws IOException {
+    Environment environment = Environment.fromVariables(Map.of());
+    Location location = Location.parse(directory.resolve("invoices").toString());
+    appendRow(Table.at(environment, location), "first");
+    Path link = Files.createSymbolicLink(directory.resolve("current"), location.toPath());
+    appendRow(Table.at(environment, Location.parse(link.toString())), "second");
+    Files.delete(link);
+
+    assertThat(new TableRepairer(Table.at(environment, location)).acceptPointer(true).version())
+        .isEqualTo(2);
+  }
+
+  private static void appendRow(Table table, String jobId) {
+    new JobOpener(table)
+        .openJob(
+            jobId,
+            Map.of(),
+            head ->
+                JobDefinition.of(
+                    APPEND,
+                    SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
+                    1));
+    Job job = Job.load(table, jobId);
+    TestTable.stageBatch(job, 0, jobId);
+    new Committer(job).commitJob();
+  }
+
+  private JobState.Status readStatus(String jobId) {
+    return new JobStateMachine(fixture.table, jobId).readState().state().status();
+  }
+
+  private void deleteObjects(String prefix) {
+    fixture
+        .listPaths(prefix)
+        .forEach(path -> fixture.store.getObjects().remove(TestTable.LOCATION.resolve(path)));
+  }
+}
