@@ -1,0 +1,9 @@
+# A gateway's 404 made repair drop an intact version
+
+Found by an independent tester (a model), testing the leads of earlier tests. The version had a tag, and `gc` deleted its files.
+
+**Cause.** A response to HEAD has no body, so any 404 was taken for absence.
+
+**Fix.** `repair` confirms an absence by a GET, which requires the store's error code.
+
+**Test.** `RestoreTest.versionIsDroppedOnlyIfGetConfirmsAbsence`.
