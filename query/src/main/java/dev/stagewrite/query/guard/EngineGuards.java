@@ -9,6 +9,7 @@ import dev.stagewrite.query.type.SqlTypes;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The entry points of all guards. A user's SQL passes {@link #rewriteSql} once, before it is bound,
@@ -23,6 +24,11 @@ public final class EngineGuards {
    */
   public static String rewriteSql(Engine engine, String sql) {
     return rewriteSql(engine, sql, List.of());
+  }
+
+  /** As above, for a query that reads the tables {@code inputs}. */
+  public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    return rewriteSql(engine, sql, inputs.values().stream().flatMap(List::stream).toList());
   }
 
   /** As above, with the guards for the types among {@code inputColumns}. */
@@ -60,7 +66,7 @@ public final class EngineGuards {
     return trees.formatQuery(query) + "\n";
   }
 
-  private static boolean isNamedByText(JsonNode item) {
+  static boolean isNamedByText(JsonNode item) {
     return item.path("alias").asText().isEmpty()
         && TreeEditor.listNodes(item).stream().noneMatch(node -> TreeEditor.hasType(node, "STAR"));
   }

@@ -24,9 +24,15 @@ public final class SubqueryCastGuard {
   private SubqueryCastGuard() {}
 
   /**
-   * Returns {@code sql} itself if it has no such comparison, or does not bind to {@code inputs}.
+   * Applies {@link NanosecondCastGuard} too. Returns {@code sql} itself if it has no such
+   * comparison, or does not bind to {@code inputs}.
    */
   public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    return castSubqueries(engine, NanosecondCastGuard.rewriteSql(engine, sql, inputs), inputs);
+  }
+
+  private static String castSubqueries(
+      Engine engine, String sql, Map<String, List<Column>> inputs) {
     if (!CANDIDATE_PATTERN.matcher(sql).find()) {
       return sql;
     }
@@ -63,7 +69,7 @@ public final class SubqueryCastGuard {
   }
 
   /** DuckDB cannot serialize a Parquet scan, so a CTE of one row replaces each input. */
-  private static JsonNode bindSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+  static JsonNode bindSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
     StringJoiner tables = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
     inputs.forEach(
         (name, columns) ->
