@@ -6,11 +6,16 @@ import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -58,6 +63,10 @@ public final class CatalogClient {
 
   private final CredentialRoutes credentialRoutes;
   private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
+
+  /** The tokens that the catalog has issued for the commits to single tables. */
+  private final Map<Location, String> tableTokens = new ConcurrentHashMap<>();
+
   private final String name;
   private final Map<String, String> properties;
   private @Nullable Connection connection;
@@ -89,6 +98,12 @@ public final class CatalogClient {
           "Catalog '%s' requires scan-planning-mode=server for %s; only client is supported",
           name, table);
     }
+    if (response.isEmpty()) {
+      tablesWithCredentials.remove(table);
+    }
+    response
+        .map(found -> found.config().get("token"))
+        .ifPresentOrElse(token -> tableTokens.put(table, token), () -> tableTokens.remove(table));
     response
         .map(VendedCredentials::findGrants)
         .orElse(Map.of())
@@ -116,9 +131,10 @@ public final class CatalogClient {
                     .get(
                         target.paths().table(toIdentifier(table)),
                         Map.of("snapshots", "all"),
-                        LoadTableResponse.class,
+                        TableResponse.class,
                         Map.of(),
-                        ErrorHandlers.tableErrorHandler()));
+                        ErrorHandlers.tableErrorHandler())
+                    .parseTable());
           } catch (NoSuchTableException | NoSuchNamespaceException e) {
             return Optional.empty();
           }
@@ -155,8 +171,40 @@ public final class CatalogClient {
         });
   }
 
+  /**
+   * Sends a commit as {@link #updateTable(Location, UpdateTableRequest)} does, and stops after
+   * {@code timeout}. Iceberg's client would resend it after a {@code Retry-After} of any length.
+   */
+  public void updateTable(Location table, UpdateTableRequest request, Duration timeout) {
+    FutureTask<Boolean> task = new FutureTask<>(() -> updateTable(table, request), true);
+    Thread thread = new Thread(task, "catalog-commit");
+    thread.setDaemon(true);
+    thread.start();
+    try {
+      task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof StagewriteException failure
+          ? failure
+          : new IllegalStateException(e);
+    } catch (TimeoutException e) {
+      throw StagewriteException.of(
+          ErrorCode.STORE_UNAVAILABLE,
+          "Catalog '%s' did not accept a commit to %s within timeout=%s",
+          name,
+          table,
+          timeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StagewriteException(
+          ErrorCode.STORE_UNAVAILABLE, "A commit to " + table + " was interrupted", e);
+    } finally {
+      task.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
   /** Sends a commit. After any exception it may have been applied, or may still be. */
   public void updateTable(Location table, UpdateTableRequest request) {
+    String token = tableTokens.get(table);
     sendRequest(
         table,
         target ->
@@ -166,7 +214,7 @@ public final class CatalogClient {
                     target.paths().table(toIdentifier(table)),
                     request,
                     LoadTableResponse.class,
-                    Map.of(),
+                    token == null ? Map.of() : Map.of("Authorization", "Bearer " + token),
                     ErrorHandlers.tableCommitHandler()));
   }
 

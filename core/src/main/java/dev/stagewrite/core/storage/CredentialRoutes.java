@@ -34,7 +34,7 @@ public final class CredentialRoutes {
 
   /** One prefix. Its client is kept when its credentials change. */
   static final class Route {
-    private final Runnable refresher;
+    private volatile Runnable refresher;
     private volatile Grant grant;
     private volatile @Nullable ObjectStore store;
 
@@ -78,7 +78,10 @@ public final class CredentialRoutes {
    * refresher}, which calls this method again.
    */
   public void putGrant(Location prefix, Grant grant, Runnable refresher) {
-    routes.computeIfAbsent(prefix, unused -> new Route(grant, refresher)).grant = grant;
+    Route route = routes.computeIfAbsent(prefix, unused -> new Route(grant, refresher));
+    // The table may have been renamed since the first grant.
+    route.refresher = refresher;
+    route.grant = grant;
   }
 
   /** Returns the route of the longest prefix that contains or equals {@code location}. */

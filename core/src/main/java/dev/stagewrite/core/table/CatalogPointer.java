@@ -164,11 +164,17 @@ public final class CatalogPointer implements VersionPointer {
   @Override
   public boolean applyUpdate(PointerUpdate update) {
     PointerUpdate.CatalogCommit commit = requireNonNull(update.catalogCommit());
-    if (environment.clock().millis() >= commit.deadlineMillis()) {
+    long remainingMillis = commit.deadlineMillis() - environment.clock().millis();
+    if (remainingMillis <= 0) {
       return false;
     }
     Optional<StagewriteException> failure =
-        sendRequest(UpdateTableRequestParser.fromJson(commit.requestJson()));
+        catchFailure(
+            () ->
+                client.updateTable(
+                    name,
+                    UpdateTableRequestParser.fromJson(commit.requestJson()),
+                    Duration.ofMillis(remainingMillis)));
     failure.ifPresentOrElse(
         found -> lastRefusal = StagewriteException.describeFailure(found),
         () -> fencedCommitCount.set(0));
@@ -260,8 +266,12 @@ public final class CatalogPointer implements VersionPointer {
   }
 
   private Optional<StagewriteException> sendRequest(UpdateTableRequest request) {
+    return catchFailure(() -> client.updateTable(name, request));
+  }
+
+  private static Optional<StagewriteException> catchFailure(Runnable request) {
     try {
-      client.updateTable(name, request);
+      request.run();
       return Optional.empty();
     } catch (StagewriteException e) {
       return Optional.of(e);

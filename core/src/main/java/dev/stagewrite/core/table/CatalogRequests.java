@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
 import org.apache.iceberg.SnapshotParser;
@@ -23,6 +25,9 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 final class CatalogRequests {
   /** In an update, the id of the schema, spec or sort order that the same request added. */
   private static final int LAST_ADDED_ID = -1;
+
+  /** The number of specs that rivals may add during one request without going unnoticed. */
+  private static final int RIVAL_SPEC_LIMIT = 100;
 
   private CatalogRequests() {}
 
@@ -103,6 +108,16 @@ final class CatalogRequests {
     }
     if (!base.specsById().containsKey(next.defaultSpecId())) {
       updates.add(new MetadataUpdate.AddPartitionSpec(next.spec()));
+      // No requirement covers the set of specs. If a rival has added one, the catalog assigns a
+      // higher
+      // id than the manifests state, and then refuses to remove its default spec.
+      updates.add(new MetadataUpdate.SetDefaultPartitionSpec(LAST_ADDED_ID));
+      updates.add(
+          new MetadataUpdate.RemovePartitionSpecs(
+              IntStream.rangeClosed(
+                      next.defaultSpecId() + 1, next.defaultSpecId() + RIVAL_SPEC_LIMIT)
+                  .boxed()
+                  .collect(Collectors.toSet())));
     }
     if (next.defaultSpecId() != base.defaultSpecId()) {
       // The staged manifests contain this id, so the commit must fail if the catalog reuses

@@ -192,6 +192,30 @@ class CatalogInheritanceTest {
     assertThat(fixture.readRows()).containsExactly("fff8000000000000");
   }
 
+  @Test
+  void refusesSpecIdThatRivalTookDuringCommit() {
+    PartitionSpec spec =
+        PartitionSpec.builderFor(TestTable.SCHEMA).identity("region").identity("amount").build();
+    catalog.backend.createTable(INVOICES, TestTable.SCHEMA, spec);
+    Job job = fixture.stageJob("job", WriteMode.OVERWRITE, "eu:1");
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            catalog
+                .backend
+                .loadTable(INVOICES)
+                .updateSpec()
+                .removeField("region")
+                .addNonDefaultSpec()
+                .commit();
+          }
+          return handler.get();
+        };
+
+    assertFailure(new Committer(job)::commitJob, ErrorCode.CONFLICT, "spec id 1");
+  }
+
   private List<String> listManifestPaths() {
     return fixture
         .table

@@ -1,0 +1,124 @@
+package dev.stagewrite.core.storage;
+
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.catalog.CatalogClient;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+
+/** The access rules that a catalog can return with a table. */
+class CatalogResponseTest {
+  private static final Location TABLE = Location.parse("iceberg://lake/billing/invoices");
+  private static final UpdateTableRequest COMMIT = new UpdateTableRequest(List.of(), List.of());
+
+  private final List<String> commitAuthorizations = new CopyOnWriteArrayList<>();
+  private volatile String otherFields = "";
+  private volatile boolean isBusy;
+  private HttpServer server;
+  private CatalogClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+    client =
+        Catalogs.of(
+                Map.of(
+                    "lake.uri",
+                    "http://127.0.0.1:" + server.getAddress().getPort(),
+                    "lake.token",
+                    "catalog-token"))
+            .getClient(TABLE);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void refusesReadRestrictions() {
+    otherFields = ",\"read-restrictions\":{\"required-column-projections\":[]}";
+    assertThat(client.findTable(TABLE)).isPresent();
+    otherFields = ",\"read-restrictions\":{\"required-row-filter\":false}";
+    assertFailure(() -> client.findTable(TABLE), ErrorCode.INVALID_INPUT, "read-restrictions");
+  }
+
+  @Test
+  void commitsWithTokenOfTable() {
+    otherFields = ",\"config\":{\"token\":\"table-token\"}";
+    client.findTable(TABLE);
+    client.updateTable(TABLE, COMMIT);
+    assertThat(commitAuthorizations).containsExactly("Bearer table-token");
+  }
+
+  @Test
+  void timeoutEndsWaitForRetryAfter() {
+    isBusy = true;
+    assertFailure(
+        () -> client.updateTable(TABLE, COMMIT, Duration.ofMillis(300)),
+        ErrorCode.STORE_UNAVAILABLE,
+        "timeout=");
+  }
+
+  @Test
+  void renewsCredentialsWithLatestRefresher() {
+    CredentialRoutes routes = new CredentialRoutes();
+    CredentialRoutes.Grant expired =
+        new CredentialRoutes.Grant(
+            AwsBasicCredentials.create("key", "secret"),
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "us-east-1",
+            Instant.EPOCH);
+    List<String> loadedNames = new ArrayList<>();
+    List.of("old", "new")
+        .forEach(name -> routes.putGrant(TestTable.LOCATION, expired, () -> loadedNames.add(name)));
+
+    requireNonNull(routes.findRoute(TestTable.LOCATION)).getStore(Map.of());
+
+    assertThat(loadedNames).containsExactly("new");
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      boolean isCommit = exchange.getRequestMethod().equals("POST");
+      if (isCommit) {
+        commitAuthorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+      }
+      TableMetadata metadata =
+          TableMetadata.newTableMetadata(
+              TestTable.SCHEMA, PartitionSpec.unpartitioned(), TestTable.LOCATION.uri(), Map.of());
+      byte[] body =
+          (exchange.getRequestURI().getPath().endsWith("/config")
+                  ? "{\"defaults\":{},\"overrides\":{}}"
+                  : "{\"metadata\":" + TableMetadataParser.toJson(metadata) + otherFields + "}")
+              .getBytes(UTF_8);
+      exchange.getResponseHeaders().add("Retry-After", "3600");
+      exchange.sendResponseHeaders(isCommit && isBusy ? 503 : 200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}
