@@ -2,6 +2,7 @@ package dev.stagewrite.query.correction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -11,6 +12,7 @@ import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.SelectStatement;
@@ -40,10 +42,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortField;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Defines an upsert, a delete, an overwrite with a condition, or a compaction (rule 18). */
@@ -134,7 +140,9 @@ public final class CorrectionPlanner {
         findKeys(result.columns(), base == null ? result.columns() : base.getSource().getColumns());
     Rewrite rewrite =
         condition != null
-            ? createRewrite(filter, head, schema)
+            ? head.map(found -> createRewrite(filter, found, schema))
+                .orElseGet(
+                    () -> createFirstRewrite(query.definition().parseSpec(), result.columns()))
             : Rewrite.ofKeys(
                 keys.stream().map(key -> schema.asStruct().field(key.name()).fieldId()).toList());
     if (condition == null) {
@@ -149,7 +157,8 @@ public final class CorrectionPlanner {
             ? new BaseVersion.Selection(PinnedInput.ofIceberg(BASE, schema, List.of()), List.of())
             : base.selectFiles(engine, filters, rewrite, rewrite.keyFieldIds());
     if (condition == null || scan != null) {
-      Correction correction = createCorrection(head, schema, selection, condition, keys);
+      Correction correction =
+          createCorrection(head, query.definition(), selection, condition, keys);
       Set<String> enumCandidates = listTextColumns(selection.input(), schema);
       enumCandidates.removeAll(
           scan == null ? keys.stream().map(Column::name).toList() : scan.columns());
@@ -162,21 +171,31 @@ public final class CorrectionPlanner {
   /**
    * A filter for a column's old type could exclude a rival's rows of the type that the job sets.
    */
-  private static Rewrite createRewrite(Expression filter, Optional<TableHead> head, Schema schema) {
+  private static Rewrite createRewrite(Expression filter, TableHead head, Schema schema) {
     Rewrite rewrite = Rewrite.ofFilter(filter, schema);
     return rewrite.findFilterFieldIds(schema).stream()
-            .allMatch(
-                id ->
-                    schema.findType(id).equals(head.orElseThrow().metadata().schema().findType(id)))
+            .allMatch(id -> schema.findType(id).equals(head.metadata().schema().findType(id)))
         ? rewrite
         : Rewrite.ofFilter(Expressions.alwaysTrue(), schema);
+  }
+
+  /** Returns the rewrite of a job that creates its table, which a rival may create first. */
+  private Rewrite createFirstRewrite(PartitionSpec spec, List<Column> columns) {
+    ScanSource scan =
+        planConditionScan(
+            RowCondition.parse(engine, requireNonNull(request.where()), columns), columns);
+    return Rewrite.ofFilter(
+        TableFilters.toExpression(scan.filters(), spec.schema(), List.of(spec)), spec.schema());
   }
 
   private JobDefinition defineCompaction(
       TableHead head, BaseVersion base, List<InputFilter> filters, Rewrite rewrite) {
     Schema schema = head.metadata().schema();
     List<Integer> sortFieldIds =
-        listSortFields(head).stream().limit(1).map(SortField::sourceId).toList();
+        listSortFields(head.metadata().sortOrder(), head).stream()
+            .limit(1)
+            .map(SortField::sourceId)
+            .toList();
     BaseVersion.Selection selection = base.selectFiles(engine, filters, rewrite, sortFieldIds);
     // The query planner divides a sorted group that fills several files, and all files for a new
     // order.
@@ -204,7 +223,7 @@ public final class CorrectionPlanner {
                 .withFiles(BaseFile.toInputFiles(dividedFiles)));
     CorrectionStages stages =
         new CorrectionStages(
-            createCorrection(Optional.of(head), schema, selection, null, List.of()),
+            createCorrection(Optional.of(head), query.definition(), selection, null, List.of()),
             listTextColumns(selection.input(), schema));
     StagePlan rewriteStage = stages.createRewriteStage("", List.of(), List.of());
     // A file of an earlier partition spec can hold several of today's partitions.
@@ -331,11 +350,12 @@ public final class CorrectionPlanner {
 
   private Correction createCorrection(
       Optional<TableHead> head,
-      Schema schema,
+      TableDefinition definition,
       BaseVersion.Selection selection,
       @Nullable RowCondition condition,
       List<Column> keys) {
     inputs.put(BASE, selection.input());
+    Schema schema = definition.parseSpec().schema();
     Set<String> baseNames = selection.input().listColumnNames();
     Set<String> textNames = listTextColumns(selection.input(), schema);
     String selectList =
@@ -355,9 +375,18 @@ public final class CorrectionPlanner {
     StringJoiner orderByClause =
         new StringJoiner(", ", "ORDER BY " + BaseFile.PARTITION_COLUMN + ", ", "")
             .setEmptyValue("");
-    for (SortField field : head.map(CorrectionPlanner::listSortFields).orElse(List.of())) {
+    JsonNode newOrder = definition.sortOrderJson();
+    for (SortField field :
+        head.map(
+                found ->
+                    listSortFields(
+                        newOrder == null
+                            ? found.metadata().sortOrder()
+                            : SortOrderParser.fromJson(schema, newOrder),
+                        found))
+            .orElse(List.of())) {
       orderByClause.add(
-          Sql.quoteIdentifier(schema.findColumnName(field.sourceId()))
+          formatFieldPath(schema, field.sourceId())
               + " "
               + field.direction()
               + " "
@@ -381,14 +410,22 @@ public final class CorrectionPlanner {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Returns the leading fields of the table's sort order that are top-level columns. */
-  private static List<SortField> listSortFields(TableHead head) {
-    return head.metadata().sortOrder().fields().stream()
-        .takeWhile(
-            field ->
-                field.transform().isIdentity()
-                    && head.metadata().schema().asStruct().field(field.sourceId()) != null)
+  /**
+   * Returns the leading fields of {@code order} that have no transform, without those that the job
+   * adds, which are NULL in every rewritten row.
+   */
+  private static List<SortField> listSortFields(SortOrder order, TableHead head) {
+    return order.fields().stream()
+        .takeWhile(field -> field.transform().isIdentity())
+        .filter(field -> head.metadata().schema().accessorForField(field.sourceId()) != null)
         .toList();
+  }
+
+  /** Returns the SQL that selects a column, or a field of a struct. */
+  private static String formatFieldPath(Schema schema, int fieldId) {
+    Integer parentId = TypeUtil.indexParents(schema.asStruct()).get(fieldId);
+    return (parentId == null ? "" : formatFieldPath(schema, parentId) + ".")
+        + Sql.quoteIdentifier(schema.findField(fieldId).name());
   }
 
   private JobDefinition finishDefinition(JobDefinition query, Rewrite rewrite) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
@@ -144,15 +145,17 @@ final class FileVerifier {
   private void verifyFieldId(RecordedFile file, SchemaElement element) {
     boolean isValid =
         element.isSetField_id()
-            ? allSchemas.stream()
-                .map(candidate -> candidate.findField(element.getField_id()))
-                .filter(Objects::nonNull)
-                .map(Types.NestedField::name)
-                .anyMatch(
-                    name ->
-                        name.equals("element")
-                            || name.equalsIgnoreCase(element.getName())
-                            || AvroSchemaUtil.makeCompatibleName(name).equals(element.getName()))
+            ? MetadataColumns.isMetadataColumn(element.getField_id())
+                || allSchemas.stream()
+                    .map(candidate -> candidate.findField(element.getField_id()))
+                    .filter(Objects::nonNull)
+                    .map(Types.NestedField::name)
+                    .anyMatch(
+                        name ->
+                            name.equals("element")
+                                || name.equalsIgnoreCase(element.getName())
+                                || AvroSchemaUtil.makeCompatibleName(name)
+                                    .equals(element.getName()))
             : !element.isSetType();
     if (!isValid) {
       throw StagewriteException.ofInvalidInput(

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The snapshot of an {@link Inspection}, and the tables that its SQL can read. */
 final class InspectedVersion {
+  /** The base version of a job whose predecessor has expired. */
+  static final long UNKNOWN_VERSION = -1;
+
   private final Table table;
   private final Inspection inspection;
   private final TableMetadata metadata;
@@ -123,9 +126,33 @@ final class InspectedVersion {
     if (input.isPresent() || !name.equalsIgnoreCase(CheckBinder.BASE_NAME)) {
       return input;
     }
-    return Optional.of(
-        openSnapshot(
-            name, inspection.baseVersion() == 0 ? null : findSnapshot(inspection.baseVersion())));
+    return Optional.of(openBase(name));
+  }
+
+  private InputSource openBase(String name) {
+    if (inspection.baseVersion() == UNKNOWN_VERSION) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot read '%s': table %s no longer records which version job '%s' replaced",
+          name, table.getLocation(), inspection.jobId());
+    }
+    // Another engine can change the schema without a snapshot, so only the head has that of the
+    // base.
+    return Optional.ofNullable(inspection.metadataFile())
+        .flatMap(proposal -> table.findHead())
+        .filter(head -> head.getCurrentVersion() == inspection.baseVersion())
+        .<InputSource>map(
+            head ->
+                new IcebergSource(
+                    table.getEnvironment(),
+                    name,
+                    table.getLocation(),
+                    head.metadata(),
+                    head.metadata().currentSnapshot()))
+        .orElseGet(
+            () ->
+                openSnapshot(
+                    name,
+                    inspection.baseVersion() == 0 ? null : findSnapshot(inspection.baseVersion())));
   }
 
   private InputSource openSnapshot(String name, @Nullable Snapshot selected) {

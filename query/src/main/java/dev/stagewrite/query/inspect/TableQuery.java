@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -68,17 +69,35 @@ public final class TableQuery implements QueryEvaluator {
           jobId, new Committer(Job.load(table, jobId)).proposeVersion(), rowLimit);
     }
     long version = Committer.getOutcome(jobId, outcome.get()).version();
-    TableHead head = table.loadHead();
-    Snapshot parent =
-        Optional.ofNullable(head.getSnapshot(version).parentId())
-            .map(head.metadata()::snapshot)
-            .orElse(null);
     return new Inspection(
-        null,
-        version,
-        jobId,
-        parent == null ? Job.load(table, jobId).getPlan().baseVersion() : parent.sequenceNumber(),
-        rowLimit);
+        null, version, jobId, findReplacedVersion(table, jobId, version), rowLimit);
+  }
+
+  /** An overwrite has no parent, so the log of current snapshots shows what it replaced. */
+  private static long findReplacedVersion(Table table, String jobId, long version) {
+    TableHead head = table.loadHead();
+    Snapshot snapshot = head.getSnapshot(version);
+    Optional<Snapshot> replaced =
+        Optional.ofNullable(snapshot.parentId())
+            .or(
+                () ->
+                    head.metadata().snapshotLog().stream()
+                        .map(HistoryEntry::snapshotId)
+                        .takeWhile(id -> id != snapshot.snapshotId())
+                        .reduce((earlier, later) -> later)
+                        .filter(
+                            id ->
+                                head.metadata().snapshotLog().stream()
+                                    .anyMatch(
+                                        entry -> entry.snapshotId() == snapshot.snapshotId())))
+            .map(head.metadata()::snapshot);
+    return replaced
+        .map(Snapshot::sequenceNumber)
+        .orElseGet(
+            () ->
+                Job.load(table, jobId).getPlan().baseVersion() == version - 1
+                    ? version - 1
+                    : InspectedVersion.UNKNOWN_VERSION);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -183,6 +184,42 @@ class CorrectionSafetyTest {
 
     runJob(QueryRequest.ofDelete("discard", location, "id >= 0"));
     assertThat(readIds()).isEqualTo("-1");
+  }
+
+  @Test
+  void firstLoadsOfDifferentDaysDoNotConflict() {
+    List<Job> jobs =
+        Stream.of(1, 2, 2)
+            .map(id -> openJob(createRequest("SELECT " + id + " AS id").withWhere("id = " + id)))
+            .toList();
+    runJob(jobs.get(0));
+    runJob(jobs.get(1));
+    assertFailure(() -> runJob(jobs.get(2)), ErrorCode.CONFLICT, "matching rows");
+    assertThat(readIds()).isEqualTo("1 2");
+  }
+
+  @Test
+  void rewriteFollowsNestedSortOrderThatItsJobSets() {
+    String sql = "SELECT range AS id, {'weight': -range} AS parcel FROM range(%d)";
+    appendRows(sql.formatted(4));
+    runJob(
+        createRequest(sql.formatted(1)).withUpsertKeys(List.of("id")).withSortBy("parcel.weight"));
+    assertThat(
+            new TableQuery(environment)
+                .runQuery(location, null, "SELECT string_agg(id, ' ') AS ids FROM t WHERE id > 0")
+                .rows())
+        .containsExactly(Map.of("ids", "3 2 1"));
+  }
+
+  @Test
+  void queryOfCommittedOverwriteSeesReplacedVersionAsBase() {
+    appendRows("SELECT 1 AS id");
+    Committer committer =
+        stageJob(QueryRequest.of("overwrite", location, "SELECT 9 AS id", Map.of()));
+    appendRows("SELECT 2 AS id");
+    committer.commitJob(2);
+    assertThat(TableQuery.inspectJob(Table.at(environment, location), "overwrite", 1).baseVersion())
+        .isEqualTo(2);
   }
 
   private Location createLink() throws IOException {
