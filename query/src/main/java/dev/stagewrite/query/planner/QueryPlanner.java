@@ -180,7 +180,7 @@ public final class QueryPlanner {
             locator.withOutputTable(identity),
             engine,
             request.csvOptions(),
-            new ReadOptions(keepsNanoseconds, column -> false));
+            ReadOptions.ofQuery(keepsNanoseconds, request.sql()));
     Map<String, InputSource> sources =
         resolver.openInputs(request.inputs(), request.inputVersions());
     Map<String, InputSource> allSources = Map.copyOf(sources);
