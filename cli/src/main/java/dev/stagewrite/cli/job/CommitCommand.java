@@ -11,6 +11,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.RetryPolicy;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.plan.JobStages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +54,7 @@ final class CommitCommand implements Runnable {
     CommitResult result =
         job.applyUnlessEnded(
             openedJob -> {
+              JobStages.checkTiling(openedJob);
               Committer committer = new Committer(openedJob);
               CheckRunner.enableChecks(
                   openedJob,

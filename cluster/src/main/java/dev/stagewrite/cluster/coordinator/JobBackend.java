@@ -27,6 +27,9 @@ interface JobBackend extends AutoCloseable {
     /** Creates the record of each undecided stage whose dependencies are complete (rule 12). */
     void resolveStages(IntPredicate isStageComplete);
 
+    /** Refuses a stored plan whose batches do not cover their input once. */
+    default void checkPlan() {}
+
     String describeStage(int stageIndex);
 
     /** Names the files or exchange partitions of a batch. It may read the plan. */

@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.adaptive.StageResolver;
 import dev.stagewrite.query.exchange.StageCopies;
+import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.util.BitSet;
 import java.util.Optional;
@@ -33,6 +34,11 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   @Override
   public void resolveStages(IntPredicate isStageComplete) {
     resolver.resolveStages(isStageComplete);
+  }
+
+  @Override
+  public void checkPlan() {
+    JobStages.checkTiling(job);
   }
 
   @Override

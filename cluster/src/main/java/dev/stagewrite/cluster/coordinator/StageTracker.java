@@ -107,6 +107,7 @@ final class StageTracker implements JobListener {
             failure -> owner.failJob(this, failure));
     this.exchangeSizeBytes = new AtomicLong(entry.exchangeSizeBytes());
     if (!isNew) {
+      graph.checkPlan();
       committer.recoverStartedRanges();
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.ExchangeRange;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.JoinOption;
@@ -54,6 +55,8 @@ final class ExchangeDivider {
     ExchangeDivider divider = new ExchangeDivider(sizer, stage, sizes);
     stage.listExchanges(ReadMode.SPLIT).forEach(divider::divideSplit);
     divider.dividePartitions(stage.listExchanges(ReadMode.PARTITIONED));
+    BatchTiling.checkExchanges(
+        stage, divider.batches, source -> sizes.apply(source).producerBytes().length);
     return scanBatchCount == 0 && divider.batches.isEmpty()
         ? List.of(BatchDescription.EMPTY)
         : divider.batches;

@@ -3,6 +3,7 @@ package dev.stagewrite.query.adaptive;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.query.exchange.ExchangeSizes;
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.QueryPlan;
@@ -42,6 +43,7 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
     List<ExchangeSizes> estimates = new ArrayList<>();
     for (StagePlan stage : plan.stages()) {
       List<BatchDescription> described = scanBatches.get(definitions.size());
+      BatchTiling.checkScans(stage, described.stream());
       List<BatchDescription> batches = new ArrayList<>(described);
       batches.addAll(
           ExchangeDivider.divideSources(

@@ -165,6 +165,9 @@ final class BatchComputation implements AutoCloseable {
             .findFirst()
             .map(source -> source.buildFilter(engine))
             .orElse(null);
+    selectSources(sources, ExchangeScan.class)
+        .filter(scan -> scan.source().mode() == ReadMode.PARTITIONED)
+        .forEach(scan -> Pass.checkTiling(scan.range(), passCount));
     for (int pass = 0; pass < passCount; pass++) {
       BatchQuery query = new BatchQuery(engine, pass, passCount);
       query.runWithViews(orderedSources, () -> sink.addRows(query, keyFilter));

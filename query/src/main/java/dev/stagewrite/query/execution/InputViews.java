@@ -9,6 +9,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ScanSource;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Presents the columns that a stage reads as all columns of their input. */
@@ -30,15 +31,29 @@ final class InputViews {
   }
 
   /**
-   * Returns a query of the rows of {@code rowsSql} with all columns of {@code input}. Those outside
-   * {@code columnsRead} are NULL.
+   * Returns a query of the rows of {@code rowsSql} with all columns of {@code input}. Reading one
+   * outside {@code columnsRead} fails the batch.
    */
   static String formatSelect(PinnedInput input, Collection<String> columnsRead, String rowsSql) {
+    return formatSelect(input, columnsRead, Set.of(), rowsSql);
+  }
+
+  /** As the other overload, but the {@code copiedColumns}, which bypass the query, are NULL. */
+  static String formatSelect(
+      PinnedInput input,
+      Collection<String> columnsRead,
+      Set<String> copiedColumns,
+      String rowsSql) {
     StringJoiner columns = new StringJoiner(", ");
     for (Column column : input.columns()) {
-      columns.add(
-          (columnsRead.contains(column.name()) ? "" : "CAST(NULL AS " + column.type() + ") AS ")
-              + Sql.quoteIdentifier(column.name()));
+      String name = Sql.quoteIdentifier(column.name());
+      if (copiedColumns.contains(column.name())) {
+        columns.add("CAST(NULL AS " + column.type() + ") AS " + name);
+      } else if (columnsRead.contains(column.name())) {
+        columns.add(name);
+      } else {
+        columns.add(FetchedInput.formatPlaceholder(column) + " AS " + name);
+      }
     }
     return "SELECT " + columns + " FROM (" + rowsSql + ")";
   }

@@ -124,9 +124,8 @@ final class SplitScan implements BatchSource {
         source.viewName(),
         InputViews.formatSelect(
             input,
-            source.columns().stream()
-                .filter(name -> !skippedColumns.contains(name))
-                .collect(Collectors.toSet()),
+            source.columns(),
+            skippedColumns,
             keyRange == null
                 ? rowsSql
                 : "FROM (" + rowsSql + ") WHERE " + keyRange.formatCondition()));

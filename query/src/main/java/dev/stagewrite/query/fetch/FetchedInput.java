@@ -131,7 +131,7 @@ public final class FetchedInput implements AutoCloseable {
    * A cast that fails when it is evaluated. Unlike {@code error()} it is not volatile, so DuckDB
    * still pushes filters down.
    */
-  private static String formatPlaceholder(Column column) {
+  public static String formatPlaceholder(Column column) {
     return Sql.quoteLiteral(UNFETCHED_MESSAGE + ": " + column.name())
         + "::INTEGER::VARCHAR::"
         + column.type();

@@ -6,6 +6,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StageRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,11 +45,44 @@ public final class JobStages {
         job.findStageRecord(stageIndex).orElseThrow(() -> createUndecidedException(stageIndex));
     return decisions.computeIfAbsent(
         stageIndex,
-        index ->
-            Json.decodeTree(
-                record.producer(),
-                StageDecision.class,
-                job.getStageLayout(index).getStageRecord()));
+        index -> {
+          StageDecision decision =
+              Json.decodeTree(
+                  record.producer(),
+                  StageDecision.class,
+                  job.getStageLayout(index).getStageRecord());
+          // The batches of a correction that read files may share the partitions of their keys.
+          if (decision.exchangeBatches().stream().allMatch(batch -> batch.splits().isEmpty())) {
+            BatchTiling.checkStoredExchanges(decision.plan(), decision.exchangeBatches());
+          }
+          return decision;
+        });
+  }
+
+  /**
+   * Refuses a stored plan whose batches do not cover their input once. It reads the whole plan, and
+   * accepts a job without a query.
+   */
+  public static void checkTiling(Job job) {
+    if (!QueryPlan.hasQuery(job)) {
+      return;
+    }
+    JobStages stages = new JobStages(job);
+    for (int index = 0; index < stages.plan.stages().size(); index++) {
+      StagePlan stage = stages.plan.stages().get(index);
+      List<BatchDescription> exchangeBatches = new ArrayList<>();
+      BatchTiling.checkScans(
+          stage,
+          stages
+              .streamPlannedBatches(index)
+              .peek(
+                  batch -> {
+                    if (!batch.ranges().isEmpty()) {
+                      exchangeBatches.add(batch);
+                    }
+                  }));
+      BatchTiling.checkStoredExchanges(stage, exchangeBatches);
+    }
   }
 
   /** Returns a stage's batch count, or throws FRAGMENTS_MISSING while it has no record. */

@@ -37,11 +37,15 @@ public record QueryPlan(
 
   /** Returns the query plan of a job. A plan of format version 1 is converted. */
   public static QueryPlan of(Job job) {
-    if (!job.getPlan().producer().has("sql")) {
+    if (!hasQuery(job)) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' has no query; its files come from another producer", job.getId());
     }
     return parsePlan(job.getPlan().producer());
+  }
+
+  static boolean hasQuery(Job job) {
+    return job.getPlan().producer().has("sql");
   }
 
   /** Parses the {@code producer} of a job's plan. */

@@ -10,6 +10,7 @@ import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,8 +102,34 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
   private boolean canCombine(BatchDescription first, BatchDescription second) {
     return first.splits().keySet().equals(second.splits().keySet())
         && first.splits().values().stream().allMatch(split -> split.splitId() == null)
-        && !(stage.isOrderSensitive()
-            && first.splits().values().stream().anyMatch(split -> split.keyRange() != null));
+        && first.splits().entrySet().stream()
+            .allMatch(
+                entry ->
+                    canMergeRanges(
+                        entry.getValue(), requireNonNull(second.splits().get(entry.getKey()))));
+  }
+
+  /** The last key ranges of a stage are ordered by size, so neighbours need not be adjacent. */
+  private boolean canMergeRanges(BatchInput first, BatchInput second) {
+    KeyRange firstRange = first.keyRange();
+    KeyRange secondRange = second.keyRange();
+    if (firstRange == null || secondRange == null) {
+      return firstRange == null && secondRange == null;
+    }
+    return !stage.isOrderSensitive()
+        && firstRange.upperBound() != null
+        && firstRange.upperBound().equals(secondRange.lowerBound())
+        && !hasRepeatedPart(first)
+        && !hasRepeatedPart(second);
+  }
+
+  /** An Iceberg table can list a file twice, which {@link #mergeParts} would read once. */
+  private static boolean hasRepeatedPart(BatchInput input) {
+    return input.files().stream()
+            .map(file -> Arrays.asList(file.location(), file.rowGroupRange()))
+            .distinct()
+            .count()
+        < input.files().size();
   }
 
   private static BatchDescription mergeBatches(List<BatchDescription> group) {

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
@@ -8,6 +9,7 @@ import dev.stagewrite.query.plan.RangePartitioning;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.RowOrder;
+import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
 import dev.stagewrite.query.plan.StagePlan;
@@ -143,7 +145,7 @@ final class LayoutPlanner {
                 sink,
                 Reproducibility.NONE)
             : lastStage.withSink(sink));
-    batches.add(stageBatches);
+    addLastBatches(stageBatches);
   }
 
   private void exchangeByHash(List<SortKey> hashedKeys, boolean isSorted) {
@@ -199,7 +201,18 @@ final class LayoutPlanner {
 
   private void addProducer(StagePlan stage) {
     stages.add(stage);
-    batches.add(new BatchCombiner(sizing, lastStage, lastBatches).combineForExchange());
+    addLastBatches(new BatchCombiner(sizing, lastStage, lastBatches).combineForExchange());
+  }
+
+  private void addLastBatches(List<BatchDescription> combined) {
+    for (ScanSource scan : lastStage.listScans()) {
+      BatchTiling.checkFiles(
+          scan.viewName(),
+          BatchTiling.streamSplits(scan.viewName(), lastBatches)
+              .flatMap(split -> split.files().stream()),
+          combined);
+    }
+    batches.add(combined);
   }
 
   private void addWriter(Arrangement arrangement, boolean isSorted) {

@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.source.InputInventory;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class QueryJobOpener {
     }
     List<String> warnings = new ArrayList<>(QueryPlan.of(job).report().warnings());
     if (!opened.isNew()) {
+      JobStages.checkTiling(job);
       warnings.addAll(InputInventory.checkInputs(job, request.inputs()));
     }
     return new Result(opened, opened.isNew(), warnings);

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.plan.BatchDescription;
+import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
@@ -60,7 +61,7 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
                 formatRowFilter());
     return new StagePlan(
         sql,
-        "sample the sort keys",
+        BatchTiling.SAMPLE_DESCRIPTION,
         stage.sources().stream().map(source -> pruneSource(source, keyRows.relation())).toList(),
         new ExchangeSink(
             List.of(SORT_KEY, new ExchangeColumn("weight", "CAST(NULL AS DOUBLE)")), List.of()),

@@ -7,6 +7,7 @@ import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.BatchInput;
+import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.KeyRange;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.SizingSettings;
@@ -102,6 +103,11 @@ final class ScanDivider {
           dividedViews.addAll(division.keyColumns().keySet());
           batches.addAll(division.batches());
         }
+      }
+    }
+    for (Source source : sources) {
+      if (source instanceof Source.InputScan scan && scan.mode() == ReadMode.SPLIT) {
+        BatchTiling.checkFiles(scan.viewName(), scan.input().files().stream(), batches);
       }
     }
     return batches;
