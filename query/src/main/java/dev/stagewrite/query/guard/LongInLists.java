@@ -29,16 +29,21 @@ public final class LongInLists {
     }
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
+    boolean mustKeepOrder = InputOrderGuard.mayReadOrder(query);
     boolean isChanged = false;
     for (JsonNode filter : query.findValues("where_clause")) {
       for (ObjectNode node : TreeEditor.listNodes(filter)) {
-        isChanged |= rewriteList(trees, node);
+        isChanged |= rewriteList(trees, node, mustKeepOrder);
       }
     }
     return isChanged ? trees.formatQuery(query) + "\n" : sql;
   }
 
-  private static boolean rewriteList(TreeEditor trees, ObjectNode node) {
+  /**
+   * DuckDB may exchange the sides of a semi-join. With {@code mustKeepOrder}, a comparison of the
+   * result keeps it a MARK join, whose rows stay in order.
+   */
+  private static boolean rewriteList(TreeEditor trees, ObjectNode node, boolean mustKeepOrder) {
     boolean isNegated = TreeEditor.hasType(node, "COMPARE_NOT_IN");
     JsonNode operands = node.path("children");
     if (!(isNegated || TreeEditor.hasType(node, "COMPARE_IN"))
@@ -59,11 +64,12 @@ public final class LongInLists {
     TreeEditor.replaceNode(
         node,
         trees.createExpression(
-            "$1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s))"
+            "($1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s))) %s"
                 .formatted(
                     isNegated ? "NOT" : "",
                     hasIntegers ? "BIGINT" : "VARCHAR",
-                    Sql.quoteLiteral(Json.MAPPER.valueToTree(texts))),
+                    Sql.quoteLiteral(Json.MAPPER.valueToTree(texts)),
+                    mustKeepOrder ? "<> false" : ""),
             operands.get(0)));
     return true;
   }

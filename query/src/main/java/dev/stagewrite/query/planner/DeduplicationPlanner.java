@@ -376,7 +376,7 @@ final class DeduplicationPlanner {
         Operator.mergeColumns(window.keys(), Expression.listColumns(window.listExpressions())));
   }
 
-  private static Operator numberRows(Operator rows, String column) {
+  static Operator numberRows(Operator rows, String column) {
     return new Window(rows, List.of(), Map.of(column, ROW_NUMBER), List.of());
   }
 

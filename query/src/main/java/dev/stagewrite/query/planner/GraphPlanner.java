@@ -6,6 +6,7 @@ import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.LateralValues;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.ReadMode;
@@ -214,7 +215,7 @@ final class GraphPlanner {
             .toList();
     StagePlan stage =
         new StagePlan(
-            context.statement().sql(),
+            InputOrderGuard.rewriteSql(context.engine(), context.statement().sql()),
             UNDIVIDED_PREFIX + reason,
             sources,
             new TableSink(),

@@ -98,8 +98,12 @@ final class JoinPlanner {
                 && written.probe().estimateHashTableBytes()
                     < written.build().estimateHashTableBytes());
     Sides sides = isLeftSmaller ? written.swapRoles() : written;
+    // A long IN list has this form, and hashing would lose the order of the rows that it filters.
+    boolean isValueList = join.type() == JoinType.MARK && sides.build().sources().isEmpty();
     if (sides.canBroadcast()
-        && (sides.keys().isEmpty() || isBroadcastCheaper(sides.build(), sides.probe()))) {
+        && (sides.keys().isEmpty()
+            || isValueList
+            || isBroadcastCheaper(sides.build(), sides.probe()))) {
       return planBroadcast(sides);
     }
     if (sides.keys().isEmpty()) {

@@ -23,6 +23,7 @@ import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SharedQuery;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
+import dev.stagewrite.query.relation.SortKey;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class StageDistributor {
   private final WindowPlanner windows;
   private final JoinPlanner joins;
   private final List<Operator> allOperators;
+  private final OrderedUnions orderedUnions;
   private final Map<String, PendingStage> sharedStages = new HashMap<>();
 
   /** The joins that could not run inside the batches of their outer rows. */
@@ -74,6 +76,7 @@ final class StageDistributor {
         new JoinPlanner(
             factory, exchanges, aggregates, new KeyBoundsPruner(context.divider()), settings);
     this.allOperators = SharedReference.listAllOperators(root);
+    this.orderedUnions = new OrderedUnions(allOperators);
   }
 
   /** Returns the last stage's part of {@code operator}; its sources lead to the earlier stages. */
@@ -111,7 +114,9 @@ final class StageDistributor {
     } else if (operator instanceof Join join) {
       return planJoin(JoinRewriter.simplifyKeys(join));
     } else if (operator instanceof SetOperation operation) {
-      return planSetOperation(operation);
+      return orderedUnions.contains(operation)
+          ? planOrderedUnion(operation)
+          : planSetOperation(operation);
     } else if (operator instanceof SharedReference reference) {
       return planReference(reference, conditions);
     } else if (operator instanceof OpaqueQuery opaque && !opaque.isRowLocal()) {
@@ -169,6 +174,19 @@ final class StageDistributor {
     }
     distributedJoins.add(join);
     return joins.planJoin(join, planOperator(join.left()), planOperator(join.right()));
+  }
+
+  /**
+   * A hash aggregate merges the branches of one batch in any order. A window without keys numbers
+   * their rows in order, and a sort by that number makes them one stream.
+   */
+  private Subplan planOrderedUnion(SetOperation union) {
+    Subplan rows = planSetOperation(OrderedUnions.sortBranches(union));
+    String number = factory.createColumn();
+    Operator numbered = DeduplicationPlanner.numberRows(rows.root(), number);
+    return rows.withRoot(
+        Project.keepColumns(
+            Sort.sortRows(numbered, List.of(new SortKey(number, false, false))), union.columns()));
   }
 
   private Subplan planSetOperation(SetOperation operation) {

@@ -191,10 +191,14 @@ final class WindowPlanner {
         false);
   }
 
-  /** Returns {@code sort}, which has a limit or an offset, over {@code input}. */
+  /** Returns {@code sort}, over {@code input}. */
   Subplan planLimit(Sort sort, Subplan input) {
     if (sort.limit() == null || exchanges.fitsOneBatch(input)) {
-      return exchanges.gatherRows(input, "OFFSET without LIMIT").addOperator(sort);
+      String name =
+          sort.offset() > 0
+              ? "OFFSET without LIMIT"
+              : "a sorted branch of UNION ALL whose order is read";
+      return exchanges.gatherRows(input, name).addOperator(sort);
     }
     Subplan reduced =
         input.addOperator(new Sort(input.root(), sort.order(), sort.limit() + sort.offset(), 0));

@@ -132,6 +132,7 @@ final class SelectTranslator {
   private void translateWindows() {
     ProjectionBuilder projection = new ProjectionBuilder(factory);
     Map<Set<String>, Map<String, Expression>> callsByKeys = new LinkedHashMap<>();
+    Map<String, Expression> inputOrderCalls = new LinkedHashMap<>();
     Map<JsonNode, String> columnsByCall = new HashMap<>();
     SyntaxTrees.extractNodes(
         outputs,
@@ -149,12 +150,20 @@ final class SelectTranslator {
               expression.isVolatile()
                   ? factory.createColumn()
                   : columnsByCall.computeIfAbsent(call, unused -> factory.createColumn());
-          callsByKeys
-              .computeIfAbsent(keys, unused -> new LinkedHashMap<>())
-              .put(column, expression);
+          if (keys.isEmpty() && Window.readsInputOrder(call)) {
+            inputOrderCalls.put(column, expression);
+          } else {
+            callsByKeys
+                .computeIfAbsent(keys, unused -> new LinkedHashMap<>())
+                .put(column, expression);
+          }
           return column;
         });
     operator = projection.addColumns(operator);
+    // These calls come first, because every other window reorders the rows.
+    if (!inputOrderCalls.isEmpty()) {
+      operator = new Window(operator, List.of(), inputOrderCalls, order);
+    }
     callsByKeys.forEach(
         (keys, calls) -> {
           Window window = new Window(operator, List.copyOf(keys), calls, List.of());
@@ -197,6 +206,11 @@ final class SelectTranslator {
       }
     }
     operator = projection.addColumns(operator);
+    if (!order.isEmpty()
+        && outputs.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))
+        && SyntaxTrees.callsAny(outputs, Set.of("unnest"))) {
+      orderUnnestedRows();
+    }
     if (!distinctKeys.isEmpty()) {
       operator = new Distinct(operator, distinctKeys.stream().distinct().toList(), order);
     }
@@ -212,6 +226,18 @@ final class SelectTranslator {
               limit.hasNonNull("offset") ? parseRowCount(limit.path("offset")) : 0);
     }
     return new Relation(operator, columns, order);
+  }
+
+  /**
+   * The elements of a list tie on the order of a sorted subquery, which only a later operator
+   * applies. They are adjacent rows of one batch, so their numbers in that batch break the tie.
+   */
+  private void orderUnnestedRows() {
+    String number = factory.createColumn();
+    operator =
+        Project.addColumns(
+            operator, Map.of(number, Expression.of("row_number() OVER ()").markVolatile()));
+    order = SortKey.appendColumns(order, List.of(number));
   }
 
   private static long parseRowCount(JsonNode value) {

@@ -54,8 +54,11 @@ public record Window(
 
   @Override
   public boolean isOrderSensitive() {
-    return calls.values().stream()
-        .map(Expression::getTree)
-        .anyMatch(call -> call.path("orders").isEmpty() && !isPartitionAggregate(call));
+    return calls.values().stream().map(Expression::getTree).anyMatch(Window::readsInputOrder);
+  }
+
+  /** Returns whether the result of {@code call} follows the order in which its rows arrive. */
+  static boolean readsInputOrder(JsonNode call) {
+    return call.path("orders").isEmpty() && !isPartitionAggregate(call);
   }
 }

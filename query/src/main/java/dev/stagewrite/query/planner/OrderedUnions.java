@@ -1,0 +1,74 @@
+package dev.stagewrite.query.planner;
+
+import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.relation.Filter;
+import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.JoinType;
+import dev.stagewrite.query.relation.OpaqueQuery;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.Project;
+import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.Sort;
+import dev.stagewrite.query.relation.Window;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds each UNION ALL of a query whose row order reaches an operator that reads it. */
+final class OrderedUnions {
+  /** Columns identify a union, also in a copy that has fewer of them. */
+  private final Set<String> columns = new HashSet<>();
+
+  private final Set<String> visitedQueries = new HashSet<>();
+
+  OrderedUnions(List<Operator> allOperators) {
+    allOperators.stream()
+        .filter(OrderedUnions::readsInputOrder)
+        .forEach(operator -> operator.listInputs().forEach(this::addUnions));
+  }
+
+  boolean contains(SetOperation operation) {
+    return operation.columns().stream().anyMatch(columns::contains);
+  }
+
+  /** Returns {@code union} with an operator that sorts each branch that has an order. */
+  static SetOperation sortBranches(SetOperation union) {
+    return new SetOperation(
+        union.keyword(),
+        union.branches().stream()
+            .map(
+                branch ->
+                    new Relation(
+                        Sort.sortRows(branch.operator(), branch.order()),
+                        branch.columns(),
+                        List.of()))
+            .toList(),
+        union.columns());
+  }
+
+  private static boolean readsInputOrder(Operator operator) {
+    return operator.isOrderSensitive()
+        && !(operator instanceof Aggregate aggregate && !aggregate.inputOrder().isEmpty())
+        && !(operator instanceof Window window && !window.listKeyColumns().isEmpty());
+  }
+
+  private void addUnions(Operator operator) {
+    if (operator instanceof SetOperation union && union.isConcatenation()) {
+      columns.addAll(union.columns());
+      union.branches().stream()
+          .filter(branch -> branch.order().isEmpty())
+          .forEach(branch -> addUnions(branch.operator()));
+    } else if (operator instanceof SharedReference reference) {
+      if (visitedQueries.add(reference.query().name())) {
+        addUnions(reference.query().definition());
+      }
+    } else if (operator instanceof Filter
+        || operator instanceof Project
+        || (operator instanceof Join join && join.type() == JoinType.MARK)
+        || (operator instanceof OpaqueQuery opaque && opaque.isRowLocal())) {
+      addUnions(operator.listInputs().get(0));
+    }
+  }
+}
