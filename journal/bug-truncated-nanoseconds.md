@@ -8,6 +8,12 @@ statistics show a fraction, or if the query casts it, and the conversion of any 
 
 An independent tester (a model), on formats, found two more results of the truncation, in Iceberg inputs: a filter crashed, and a
 `GROUP BY` of a partition column returned a group twice. Tests: `NanosecondTest`. Two cases of `WriterMetadataTest` asserted the
-truncation; they now have whole microseconds, and the fraction is asserted to fail.
+truncation; they now have whole microseconds, and the fraction is asserted to fail. `ParquetInputTest`, `IcebergInputTest` and
+`MixedWritersPropertyTest` each expected a truncated value, and now expect all digits.
+
+The same tester found that `INT96` lost its nanoseconds in a version 3 table, because DuckDB reads it in microseconds. Where an Arrow schema states
+nanoseconds, the twelve bytes are now decoded in SQL (`WriterMetadataTest`). Other `INT96` columns are still truncated, as by DuckDB alone:
+they may hold dates beyond 2262, so no type would keep every value. A reviewer (a model) found that `verify` crashed on a nanosecond
+column, for lack of a case in `MetricsVerifier` (`NanosecondTest`).
 
 Cost: filters on a column of a nanosecond type do not prune. A fraction beside another file's date after 2262 fails the job.

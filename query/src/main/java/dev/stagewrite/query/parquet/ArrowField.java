@@ -10,6 +10,7 @@ import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param durationScale the number of fractional digits of a duration's seconds; otherwise null
  * @param hasTimeZone null unless the field is a timestamp
+ * @param hasNanoseconds whether the field is a timestamp in nanoseconds
  */
 record ArrowField(
     String name,
     @Nullable Integer durationScale,
     @Nullable Boolean hasTimeZone,
+    boolean hasNanoseconds,
     List<ArrowField> children) {
-  static final ArrowField UNKNOWN = new ArrowField("", null, null, List.of());
+  static final ArrowField UNKNOWN = new ArrowField("", null, null, false, List.of());
 
   private static final int CONTINUATION_MARKER = -1;
 
@@ -37,7 +40,7 @@ record ArrowField(
         buffer.position(2 * Integer.BYTES);
       }
       Schema schema = (Schema) Message.getRootAsMessage(buffer).header(new Schema());
-      return new ArrowField("", null, null, decodeFields(schema.fieldsVector(), 0));
+      return new ArrowField("", null, null, false, decodeFields(schema.fieldsVector(), 0));
     } catch (RuntimeException e) {
       // FlatBuffers does not validate its input.
       throw new IOException("its ARROW:schema metadata is malformed", e);
@@ -60,6 +63,8 @@ record ArrowField(
                   ? !Objects.toString(((Timestamp) field.type(new Timestamp())).timezone(), "")
                       .isEmpty()
                   : null,
+              field.typeType() == Type.Timestamp
+                  && ((Timestamp) field.type(new Timestamp())).unit() == TimeUnit.NANOSECOND,
               decodeFields(field.childrenVector(), depth + 1)));
     }
     return decoded;

@@ -7,15 +7,20 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The footers that this process read most recently. An entry never becomes stale: its key has the
- * object's ETag, and an object without one is immutable. Callers must not modify a footer from it.
+ * object's ETag, or else a file name with a UUID, which no writer uses twice. Callers must not
+ * modify a footer from it.
  */
 public final class FooterCache {
   /** A decoded footer takes about ten times its stored size, so this is a 32nd of the heap. */
   private static final long LIMIT_BYTES = Math.min(8 << 20, MemoryBudget.FOOTER_HEAP_BYTES / 4);
+
+  private static final Pattern UUID_PATTERN =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private static final Map<Key, ParquetFooter> FOOTERS = new LinkedHashMap<>(16, 0.75f, true);
   private static long sizeBytes;
@@ -42,6 +47,9 @@ public final class FooterCache {
       @Nullable String etag,
       long objectBytes,
       Supplier<ParquetFooter> reader) {
+    if (etag == null && !UUID_PATTERN.matcher(location.getName()).find()) {
+      return reader.get();
+    }
     Key key = new Key(location, etag, objectBytes);
     ParquetFooter cached = findFooter(key);
     if (cached != null) {

@@ -3,8 +3,10 @@ package dev.stagewrite.query.parquet;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlType.Kind;
+import dev.stagewrite.query.type.SqlTypes;
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.StringJoiner;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
@@ -34,6 +36,8 @@ public record LeafType(
   private static final int MILLIS = 3;
   private static final int MICROS = 6;
   private static final int NANOS = 9;
+  private static final int INT96_BYTES = 12;
+  private static final int EPOCH_JULIAN_DAY = 2_440_588;
 
   static LeafType of(SchemaElement element, ArrowField arrow, WriterMetadata writer) {
     SchemaElement annotations = LeafAnnotations.normalizeLeaf(element);
@@ -48,10 +52,19 @@ public record LeafType(
       return new LeafType(annotations, SqlType.of(Kind.INTERVAL), timeScale, null);
     }
     if (type.equals(SqlType.TIMESTAMP) && !annotations.isSetLogicalType()) {
+      boolean isInt96 = element.getType() == Type.INT96;
+      if (isInt96 && arrow.hasNanoseconds() && !writer.isFromSpark()) {
+        Kind kind =
+            Objects.equals(arrow.hasTimeZone(), true) ? Kind.TIMESTAMPTZ_NS : Kind.TIMESTAMP_NS;
+        return new LeafType(annotations, SqlType.of(kind), NANOS, null);
+      }
       if (writer.isFromSpark() || Objects.equals(arrow.hasTimeZone(), true)) {
         type = SqlType.TIMESTAMPTZ;
-      } else if (arrow.hasTimeZone() == null) {
+      } else if (arrow.hasTimeZone() == null && isInt96) {
         return new LeafType(annotations, null, timeScale, null);
+      } else if (arrow.hasTimeZone() == null && !writer.isLocalTimestamp(element.getName())) {
+        // The format defines TIMESTAMP_MILLIS and TIMESTAMP_MICROS as instants.
+        type = SqlType.TIMESTAMPTZ;
       }
     }
     boolean isLegacy =
@@ -97,7 +110,8 @@ public record LeafType(
               || (isTimestamp() && timeScale == NANOS)
               || (annotations.getType() == Type.INT96 && target.getKind() == Kind.TIMESTAMPTZ);
       case TIMESTAMPTZ_NS -> legacyTimeZone != null || annotations.getType() == Type.INT96;
-      case DATE, TIMESTAMP_NS -> legacyTimeZone != null;
+      case TIMESTAMP_NS -> legacyTimeZone != null || isNanosecondInt96();
+      case DATE -> legacyTimeZone != null;
       case TIME -> getKind() == Kind.TIME_NS;
       case INTERVAL ->
           getKind() == Kind.INTERVAL && annotations.getType() != Type.FIXED_LEN_BYTE_ARRAY;
@@ -112,7 +126,10 @@ public record LeafType(
   SchemaElement toElement(SqlType target) {
     SchemaElement element = annotations.deepCopy();
     Kind kind = target.getKind();
-    if (needsConversion(target) || (kind == Kind.BLOB && getKind() != Kind.NULL)) {
+    if (needsConversion(target) && isNanosecondInt96()) {
+      // DuckDB reads INT96 in microseconds. Twelve plain bytes have the same encodings.
+      element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(INT96_BYTES);
+    } else if (needsConversion(target) || (kind == Kind.BLOB && getKind() != Kind.NULL)) {
       element.setConverted_type(null).unsetLogicalType();
     } else if (kind == Kind.VARCHAR && element.getType() == Type.BYTE_ARRAY) {
       element.setConverted_type(ConvertedType.UTF8).unsetLogicalType();
@@ -142,7 +159,13 @@ public record LeafType(
     if (getKind() == Kind.DATE) {
       return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
     }
-    String micros = formatMicros(fieldName, value);
+    String number = isNanosecondInt96() ? formatInt96Nanos(value) : value;
+    if (isNanosecondInt96() && !SqlTypes.removeNanoseconds(target).equals(target)) {
+      String local = "make_timestamp_ns(" + number + ")";
+      // A cast to an instant would apply the time zone.
+      return isInstant(target) ? "(" + local + "::VARCHAR || '+00')" : local;
+    }
+    String micros = formatMicros(fieldName, number);
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
@@ -155,9 +178,32 @@ public record LeafType(
     };
   }
 
+  private boolean isNanosecondInt96() {
+    return annotations.getType() == Type.INT96 && timeScale == NANOS;
+  }
+
+  /** The bytes are the nanoseconds of the day, and then the Julian day. */
+  private static String formatInt96Nanos(String blob) {
+    return "(("
+        + formatLittleEndian(blob, Long.BYTES, INT96_BYTES)
+        + " - "
+        + EPOCH_JULIAN_DAY
+        + ") * 86400000000000::HUGEINT + "
+        + formatLittleEndian(blob, 0, Long.BYTES)
+        + ")::BIGINT";
+  }
+
+  private static String formatLittleEndian(String blob, int startIndex, int endIndex) {
+    StringJoiner bytes = new StringJoiner(" || ", "('0x' || hex(", "))::BIGINT");
+    for (int position = endIndex; position > startIndex; position--) {
+      bytes.add(blob + "[" + position + ":" + position + "]");
+    }
+    return bytes.toString();
+  }
+
   /** The expression fails for a value with digits below a microsecond. */
   private String formatMicros(String fieldName, String value) {
-    if (annotations.getType() == Type.INT96) {
+    if (annotations.getType() == Type.INT96 && !isNanosecondInt96()) {
       return "epoch_us(" + value + ")";
     }
     String message =

@@ -197,7 +197,9 @@ public final class ParquetFooter {
     int leafCount = fields.stream().mapToInt(ParquetField::leafCount).sum();
     long rowCount = 0;
     for (RowGroup rowGroup : metadata.getRow_groups()) {
-      if (rowGroup.getColumnsSize() != leafCount || leafCount == 0 || rowGroup.getNum_rows() < 0) {
+      if (rowGroup.getColumnsSize() != leafCount
+          || (leafCount == 0 && rowGroup.getNum_rows() > 0)
+          || rowGroup.getNum_rows() < 0) {
         throw new IOException("a row group does not match its schema");
       }
       rowCount += rowGroup.getNum_rows();

@@ -67,12 +67,21 @@ public final class WriterMetadata {
 
   /** Returns whether pandas had durations in a column, which fastparquet stores as times. */
   boolean isTimedelta(String columnName) {
-    for (JsonNode column : pandas.path("columns")) {
-      if (column.path("name").asText().equals(columnName)) {
-        return column.path("numpy_type").asText().startsWith("timedelta64");
-      }
-    }
-    return false;
+    return findPandasColumn(columnName).path("numpy_type").asText().startsWith("timedelta64");
+  }
+
+  /** Returns whether pandas had timestamps without a time zone in a column. */
+  boolean isLocalTimestamp(String columnName) {
+    return findPandasColumn(columnName).path("pandas_type").asText().equals("datetime");
+  }
+
+  private JsonNode findPandasColumn(String columnName) {
+    return pandas
+        .path("columns")
+        .valueStream()
+        .filter(column -> column.path("name").asText().equals(columnName))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
   }
 
   /**

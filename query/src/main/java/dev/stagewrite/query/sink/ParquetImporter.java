@@ -120,7 +120,10 @@ public final class ParquetImporter {
     return field != null && field.type() instanceof Types.StringType;
   }
 
-  /** One path alone does not show that {@code month=01} or {@code month=NULL} is not text. */
+  /**
+   * One path alone does not show that {@code month=01} or {@code month=NULL} is not text. {@code
+   * zip=01067} is.
+   */
   private static String convertDirectoryValues(String sql, PinnedInput input, Schema schema) {
     StringJoiner replacements = new StringJoiner(", ", " REPLACE (", ")").setEmptyValue("");
     for (InputFile file : input.files()) {
@@ -128,7 +131,7 @@ public final class ParquetImporter {
           .forEach(
               (name, text) -> {
                 String value = text == null || text.isEmpty() ? "NULL" : text;
-                if (!isString(schema, name) && value.matches("(?i)null|[0-9]+")) {
+                if (!isString(schema, name) && value.matches("(?i)null|0?[0-9]|[1-9][0-9]*")) {
                   replacements.add(value + " AS " + Sql.quoteIdentifier(name));
                 }
               });

@@ -111,17 +111,18 @@ public final class CsvSource implements InputSource {
     }
   }
 
-  /** As with Parquet, a column of the files hides a directory column of the same name. */
   private String formatSelect(List<Location> locations) {
     List<String> items = new ArrayList<>(table.formatSelectList());
-    DirectoryColumns directories = new DirectoryColumns(locations);
+    DirectoryColumns directories = new DirectoryColumns(locations, table::hasColumn);
     for (Column column : directories.getColumns()) {
-      if (!table.hasColumn(column.name())) {
-        List<String> values =
-            locations.stream()
-                .map(location -> directories.getValues(location).get(column.name()))
-                .map(value -> value == null ? "NULL" : Sql.quoteLiteral(value))
-                .toList();
+      List<String> values =
+          locations.stream()
+              .map(location -> directories.getValues(location).get(column.name()))
+              .map(value -> value == null ? "NULL" : Sql.quoteLiteral(value))
+              .toList();
+      if (table.hasColumn(column.name())) {
+        table.checkDirectoryValues(column.name(), values + "[file_index + 1]::VARCHAR", locations);
+      } else {
         items.add(
             "%s[file_index + 1]::%s AS %s"
                 .formatted(values, column.type(), Sql.quoteIdentifier(column.name())));

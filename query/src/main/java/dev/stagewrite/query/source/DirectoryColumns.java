@@ -106,11 +106,13 @@ public final class DirectoryColumns {
     return values;
   }
 
+  /** Returns whether {@code text} means NULL in a column that is not text. */
+  static boolean isNullText(String text) {
+    return text.isEmpty() || text.equalsIgnoreCase("NULL");
+  }
+
   private static DirectoryColumn inferColumn(String name, Set<String> spellings, boolean isText) {
-    List<String> candidates =
-        spellings.stream()
-            .filter(text -> !text.isEmpty() && !text.equalsIgnoreCase("NULL"))
-            .toList();
+    List<String> candidates = spellings.stream().filter(text -> !isNullText(text)).toList();
     // Beside month=2, month=01 is a number. Values that all have two digits sort correctly as text.
     boolean allowsPadding = candidates.stream().anyMatch(text -> text.length() == 1);
     if (!isText && !candidates.isEmpty()) {

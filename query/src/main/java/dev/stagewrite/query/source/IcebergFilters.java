@@ -3,6 +3,7 @@ package dev.stagewrite.query.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.parquet.LegacyCalendar;
 import dev.stagewrite.query.predicate.RowPredicate;
 import dev.stagewrite.query.predicate.ValueRange;
 import dev.stagewrite.query.predicate.ValueSet;
@@ -23,12 +24,17 @@ import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a predicate to an Iceberg expression, which prunes by partition transforms and column
  * bounds.
  */
 final class IcebergFilters {
+  /** A whole day, beyond any time zone's offset from the end of the legacy calendar. */
+  private static final BigDecimal LEGACY_CALENDAR_END =
+      BigDecimal.valueOf(LegacyCalendar.END_EPOCH_SECOND + 2 * ValueRange.SECONDS_PER_DAY);
+
   private IcebergFilters() {}
 
   static Expression toExpression(RowPredicate predicate, Schema schema, List<PartitionSpec> specs) {
@@ -61,7 +67,11 @@ final class IcebergFilters {
         membership.values().hasNull() ? Expressions.isNull(name) : Expressions.alwaysFalse();
     List<Object> points = new ArrayList<>();
     for (ValueSet.Interval interval : membership.values().intervals()) {
-      if (interval.isPoint()) {
+      if (isEarlyTime(type, interval.lower()) || isEarlyTime(type, interval.upper())) {
+        alternatives =
+            Expressions.or(
+                alternatives, toExpression(widenEarlyLimits(type, interval), column, specs));
+      } else if (interval.isPoint()) {
         points.add(toValue(type, requireNonNull(interval.lower())));
       } else {
         alternatives = Expressions.or(alternatives, toExpression(interval, column, specs));
@@ -94,6 +104,19 @@ final class IcebergFilters {
                   : Expressions.lessThan(name, value));
     }
     return limits;
+  }
+
+  private static boolean isEarlyTime(Type type, @Nullable Object limit) {
+    return (type instanceof Types.DateType || type instanceof Types.TimestampType)
+        && limit instanceof BigDecimal seconds
+        && seconds.compareTo(LEGACY_CALENDAR_END) < 0;
+  }
+
+  /** A file in the legacy calendar has other bounds before 1900 than the values that are read. */
+  private static ValueSet.Interval widenEarlyLimits(Type type, ValueSet.Interval interval) {
+    return isEarlyTime(type, interval.upper())
+        ? new ValueSet.Interval(null, false, LEGACY_CALENDAR_END, true)
+        : new ValueSet.Interval(null, false, interval.upper(), interval.includesUpper());
   }
 
   /** Iceberg truncates a lower limit near the lowest integer to a positive one. */

@@ -41,7 +41,8 @@ public final class InputListing {
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
     TableDirectories.checkAncestors(environment, name, prefix);
     if (prefix.isLocal()) {
-      checkLinks(name, prefix.toPath());
+      listDirectoryLinks(name, prefix.toPath())
+          .forEach(link -> TableDirectories.checkAncestors(environment, name, link));
     }
     Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
     for (ObjectInfo object : listing.get()) {
@@ -92,14 +93,28 @@ public final class InputListing {
     }
   }
 
-  /** A listing omits a link to a missing target, such as a volume that is not mounted. */
-  private static void checkLinks(String name, Path root) {
+  /**
+   * Returns the links to directories below {@code root}. Refuses a link to a missing target, such
+   * as a volume that is not mounted, which a listing omits.
+   */
+  private static List<Location> listDirectoryLinks(String name, Path root) {
+    List<Location> links = new ArrayList<>();
     try {
       Files.walkFileTree(
           root,
           Set.of(FileVisitOption.FOLLOW_LINKS),
           Integer.MAX_VALUE,
           new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+              if (!path.equals(root)
+                  && Files.isSymbolicLink(path)
+                  && !HIDDEN_PATTERN.matcher(root.relativize(path) + "/").find()) {
+                links.add(Location.of(path));
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
             @Override
             public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
                 throws IOException {
@@ -120,6 +135,7 @@ public final class InputListing {
                   : super.visitFileFailed(path, failure);
             }
           });
+      return links;
     } catch (FileSystemLoopException e) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has the symbolic link %s to a directory that contains it", name, e.getFile());

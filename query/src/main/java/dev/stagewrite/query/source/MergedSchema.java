@@ -140,6 +140,11 @@ final class MergedSchema {
     return columns.computeIfAbsent(SqlTypes.foldName(column.name()), unused -> column);
   }
 
+  /** Records why a column cannot be read, as the predicate of a sentence about it. */
+  void addProblem(String columnName, String problem) {
+    problems.putIfAbsent(columnName, problem);
+  }
+
   List<Column> getColumns() {
     return List.copyOf(columns.values());
   }

@@ -17,6 +17,7 @@ import dev.stagewrite.query.parquet.WriterMetadata;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.predicate.RowPredicate;
 import dev.stagewrite.query.predicate.ValueRange;
+import dev.stagewrite.query.source.csv.CsvConversions;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ public final class ParquetSource implements InputSource {
     this.locations = locations;
     ConcurrentMap<List<FieldNode>, FileSchema> schemas = new ConcurrentHashMap<>();
     int usualLimit = environment.parallelism().limit();
-    files =
+    List<DescribedFile> allFiles =
         environment
             .parallelism()
             .withLimit(
@@ -91,6 +92,12 @@ public final class ParquetSource implements InputSource {
                     CONCURRENCY_FACTOR * usualLimit,
                     usualLimit + objects.size() / FILES_PER_EXTRA_READ))
             .map(objects, file -> describeFile(environment.store(), file, schemas));
+    // A program that had no rows may have guessed its types, so they count only if no file has
+    // rows.
+    files = new ArrayList<>(allFiles);
+    if (allFiles.stream().anyMatch(file -> file.rowCount() > 0)) {
+      files.removeIf(file -> file.rowCount() == 0);
+    }
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
     List<MergedSchema.StoredColumn> storedColumns = new ArrayList<>();
     for (DescribedFile file : files) {
@@ -182,9 +189,9 @@ public final class ParquetSource implements InputSource {
         new DirectoryColumns(
             files.stream().map(file -> file.file().location()).toList(),
             isStored.or(options.isTextDirectory()));
-    Map<String, String> inputNames = new HashMap<>();
+    Map<String, Column> inputColumns = new HashMap<>();
     for (Column column : directories.getColumns()) {
-      inputNames.put(column.name(), schema.addColumn(column).name());
+      inputColumns.put(column.name(), schema.addColumn(column));
       if (!isStored.test(column.name())) {
         directoryNames.add(column.name());
       }
@@ -195,9 +202,15 @@ public final class ParquetSource implements InputSource {
           directories
               .getValues(file.file().location())
               .forEach(
-                  (column, value) -> {
-                    if (!file.schema().fieldIndexes().containsKey(SqlTypes.foldName(column))) {
-                      values.put(requireNonNull(inputNames.get(column)), value);
+                  (directoryName, text) -> {
+                    Column column = requireNonNull(inputColumns.get(directoryName));
+                    if (isStored.test(directoryName)) {
+                      checkDirectoryValue(file, column, text);
+                    }
+                    if (!file.schema()
+                        .fieldIndexes()
+                        .containsKey(SqlTypes.foldName(directoryName))) {
+                      values.put(column.name(), isNull(column, text) ? null : text);
                     }
                   });
           return values.isEmpty()
@@ -208,6 +221,35 @@ public final class ParquetSource implements InputSource {
                   file.bounds(),
                   file.rowCount());
         });
+  }
+
+  private static boolean isNull(Column column, @Nullable String text) {
+    return text == null
+        || (!column.type().equals(SqlType.VARCHAR) && DirectoryColumns.isNullText(text));
+  }
+
+  /** Checks the {@code text} of a directory of {@code file} that is named like a stored column. */
+  private void checkDirectoryValue(DescribedFile file, Column column, @Nullable String text) {
+    Integer index = file.schema().fieldIndexes().get(SqlTypes.foldName(column.name()));
+    if (index == null) {
+      if (text != null
+          && !isNull(column, text)
+          && CsvConversions.mayLoseInformation(text, column.type())) {
+        schema.addProblem(
+            column.name(),
+            "has type %s in other files, which cannot hold the value '%s' in the path of %s"
+                .formatted(column.type(), text, file.file().location()));
+      }
+    } else if (file.rowCount() > 0
+        && DirectoryConflicts.hasOtherValue(
+            file.bounds().getRange(index),
+            file.schema().fields().get(index).getType(SqlType.TIMESTAMP),
+            isNull(column, text) ? null : text)) {
+      schema.addProblem(
+          column.name(),
+          "has other values in %s than the directory of that name. Rename the directory, or correct the file"
+              .formatted(file.file().location()));
+    }
   }
 
   @Override
@@ -334,8 +376,9 @@ public final class ParquetSource implements InputSource {
       return file.bounds().getRange(index);
     }
     String text = file.file().partitionValues().get(column.name());
-    // A cast to the type that other files store may round the value.
-    return text == null || directoryNames.contains(column.name())
+    // The reader generates an unnamed range index if another file stores that column.
+    return (text == null && !column.name().equals(WriterMetadata.UNNAMED_INDEX_NAME))
+            || directoryNames.contains(column.name())
         ? ValueRange.ofConstant(column.type(), text)
         : ValueRange.UNKNOWN;
   }

@@ -64,15 +64,16 @@ final class TableDirectories {
     for (Location ancestor : resolved.listAncestors()) {
       checker.addProbes(ancestor, resolved.uri().substring(ancestor.uri().length() + 1), probes);
     }
-    environment.parallelism().forEach(probes, TableDirectories::runProbe);
+    environment.parallelism().forEach(probes, checker::runProbe);
   }
 
-  private static void runProbe(Runnable probe) {
+  private void runProbe(Runnable probe) {
     try {
       probe.run();
     } catch (StagewriteException e) {
-      // The credentials may cover only the input. An outage has another code.
-      if (e.getCode() != ErrorCode.FAILURE) {
+      // The credentials may cover only the input. An outage has another code. Every local ancestor
+      // is searchable, so there a failure shows a marker that exists and cannot be read.
+      if (e.getCode() != ErrorCode.FAILURE || prefix.isLocal()) {
         throw e;
       }
       LOGGER.debug("Cannot look for a table above an input", e);

@@ -135,6 +135,16 @@ class ParquetImporterTest {
   }
 
   @Test
+  void refusesDirectoryCodeWhoseLeadingZeroWouldBeLost() throws IOException {
+    Schema schema =
+        ParquetImporter.readSchema(
+            fixture.engine, writeFile("zip=10115/0.parquet", "SELECT 1 AS id", ""));
+    Path file = writeFile("zip=01067/0.parquet", "SELECT 2 AS id", "");
+    assertThatThrownBy(() -> stageFiles(PartitionSpec.builderFor(schema).build(), file))
+        .hasMessageContainingAll("zip=01067", "'zip'");
+  }
+
+  @Test
   void readsDirectoryColumnsInTheTypesOfTheJob() throws IOException {
     Path first = writeFile("depot=007/month=12/0.parquet", "SELECT 1 AS id", "");
     Path second = writeFile("depot=12/month=01/0.parquet", "SELECT 2 AS id", "");

@@ -133,7 +133,7 @@ class IcebergInputTest extends IcebergTestBase {
     assertThat(
             fixture.queryInput(
                 METADATA_FILE, "SELECT rate, stops[1].dock, nanos, \"nothing\" FROM t"))
-        .containsExactly("7|it's|NULL|NULL", "NULL|NULL|1970-01-01 00:00:00.000001|NULL");
+        .containsExactly("7|it's|NULL|NULL", "NULL|NULL|1970-01-01 00:00:00.000001999|NULL");
     assertThat(readRows(createFilter("rate", "EQ", "7"))).hasSize(1);
   }
 

@@ -49,11 +49,17 @@ class MixedWritersPropertyTest extends InputTestBase {
     }
     String expected =
         IntStream.range(0, FILE_COUNT)
-            .mapToObj(index -> (1000 + index) + " " + writers[index] + " [1] 1000000")
+            .mapToObj(
+                index ->
+                    (1000 + index)
+                        + " "
+                        + writers[index]
+                        + " [1] "
+                        + (writers[index] == 1 ? 1_000_000_900 : 1_000_000_000))
             .collect(Collectors.joining(","));
     PinnedInput input = fixture.openInput("in").pinInput(List.of());
     String sql =
-        "SELECT string_agg(concat_ws(' ', n, writer, list::TEXT, epoch_us(t))) FROM t GROUP BY list";
+        "SELECT string_agg(concat_ws(' ', n, writer, list::TEXT, epoch_ns(t))) FROM t GROUP BY list";
     for (long batchSizeBytes : List.of(10_000L, 1L << 30)) {
       assertThat(
               InputSplitter.splitFiles(input.files(), batchSizeBytes).stream()

@@ -299,7 +299,7 @@ class ParquetInputTest extends InputTestBase {
                 fixture.openInput("in").pinInput(List.of()),
                 Set.of("t"),
                 "SELECT epoch_ns(t) FROM t"))
-        .containsExactly("1000000000", "0");
+        .containsExactly("1000000000", "1");
   }
 
   /** Writes a file whose schema DuckDB's writer cannot produce. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.flatbuffers.FlatBufferBuilder;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
@@ -21,6 +22,7 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.format.KeyValue;
@@ -65,12 +67,16 @@ class WriterMetadataTest extends InputTestBase {
   }
 
   @Test
-  void readsConvertedTimestampAsDuckDbDoesUnlessSparkWroteIt() throws IOException {
+  void readsConvertedTimestampAsInstantUnlessPandasHadLocalTimes() throws IOException {
     Path path =
         fixture.writeParquet("in.parquet", "SELECT TIMESTAMP_MS '1970-01-01 20:00:00' AS t");
     fixture.editFooter(path, footer -> footer.getSchema().get(1).unsetLogicalType());
     assertThat(fixture.queryInput("in.parquet", "SELECT t, t AT TIME ZONE 'UTC' FROM t"))
-        .containsExactly("1970-01-01 20:00:00|1970-01-02 01:30:00+05:30");
+        .containsExactly("1970-01-02 01:30:00+05:30|1970-01-01 20:00:00");
+    addProperties(
+        path,
+        Map.of("pandas", "{\"columns\": [{\"name\": \"t\", \"pandas_type\": \"datetime\"}]}"));
+    assertThat(fixture.readRows("in.parquet")).containsExactly("1970-01-01 20:00:00");
     addProperties(path, SPARK);
     assertThat(fixture.readRows("in.parquet")).containsExactly("1970-01-02 01:30:00+05:30");
   }
@@ -143,18 +149,41 @@ class WriterMetadataTest extends InputTestBase {
     assertThatThrownBy(() -> fixture.readRows("in")).hasMessageContainingAll("'d'", "microsecond");
   }
 
+  @Test
+  void readsNanosecondsOfInt96ThatArrowDeclares() throws IOException {
+    Path path =
+        fixture.writeGroups(
+            "in.parquet",
+            "optional int96 d;",
+            List.of(
+                row -> row.append("d", new NanoTime(2_440_587, 86_399_999_999_999L)), row -> {}));
+    FlatBufferBuilder builder = new FlatBufferBuilder();
+    int type = Timestamp.createTimestamp(builder, TimeUnit.NANOSECOND, builder.createString("UTC"));
+    addProperties(path, encodeSchema(builder, Type.Timestamp, type));
+    assertThatThrownBy(() -> fixture.readRows("in.parquet"))
+        .hasMessageContainingAll("'d'", "microsecond");
+    PinnedInput input =
+        new InputResolver(
+                fixture.environment,
+                new InputLocator(fixture.environment),
+                fixture.engine,
+                Map.of(),
+                new ReadOptions(true, name -> false))
+            .openInput("t", List.of(Location.of(path)))
+            .pinInput(List.of());
+    assertThat(fixture.readRows(input, input.listColumnNames(), "SELECT epoch_ns(d) FROM t"))
+        .containsExactly("-1", "NULL");
+  }
+
   private static Map<String, String> encodeDurationSchema(short unit) {
     FlatBufferBuilder builder = new FlatBufferBuilder();
+    return encodeSchema(builder, Type.Duration, Duration.createDuration(builder, unit));
+  }
+
+  private static Map<String, String> encodeSchema(
+      FlatBufferBuilder builder, byte typeId, int typeOffset) {
     int field =
-        Field.createField(
-            builder,
-            builder.createString("d"),
-            true,
-            Type.Duration,
-            Duration.createDuration(builder, unit),
-            0,
-            0,
-            0);
+        Field.createField(builder, builder.createString("d"), true, typeId, typeOffset, 0, 0, 0);
     int schema =
         Schema.createSchema(
             builder, (short) 0, Schema.createFieldsVector(builder, new int[] {field}), 0, 0);

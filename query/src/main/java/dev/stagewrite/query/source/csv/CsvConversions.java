@@ -4,14 +4,16 @@ import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the casts of CSV values that lose no information. DuckDB's casts of text guess the order of
  * a date's fields, and drop digits and offsets.
  */
-final class CsvConversions {
+public final class CsvConversions {
   private static final Pattern SUBMICROSECOND_PATTERN = Pattern.compile(":\\d\\d\\.\\d{6}0*[1-9]");
   private static final Pattern MIDNIGHT_PATTERN = Pattern.compile(".* 00:00:00(\\.0+)?");
   private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)[-+]?(nan|inf(inity)?)");
@@ -19,6 +21,30 @@ final class CsvConversions {
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})? \\w+/[\\w/-]+");
 
   private CsvConversions() {}
+
+  /** Returns whether a cast of a directory's {@code text} to {@code type} may change its value. */
+  public static boolean mayLoseInformation(String text, SqlType type) {
+    String typeName =
+        switch (type.getKind()) {
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, FLOAT, DOUBLE -> type.getKind().name();
+          case DECIMAL -> type.toString();
+          case TIMESTAMP_NS -> "TIMESTAMP";
+          case TIMESTAMPTZ_NS -> "TIMESTAMPTZ";
+          default -> type.isInteger() ? "BIGINT" : "VARCHAR";
+        };
+    CsvFormat.Value value =
+        Stream.of(CsvFormat.POINT, CsvFormat.YMD, CsvFormat.TIME)
+            .map(format -> format.parseValue(text, true))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (typeName.equals("FLOAT") && value != null && value.isNumber()) {
+      return new BigDecimal(value.text())
+              .compareTo(new BigDecimal(Float.toString(Float.parseFloat(value.text()))))
+          != 0;
+    }
+    return !isLossless(text, value, typeName.replace("FLOAT", "DOUBLE"));
+  }
 
   /**
    * Returns whether a cast to the declared {@code type} either keeps the value of a cell or fails.

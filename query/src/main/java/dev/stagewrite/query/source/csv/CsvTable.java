@@ -35,6 +35,11 @@ public final class CsvTable implements AutoCloseable {
   private final CsvOptions options;
   private final List<String> nullTexts;
   private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
+  private final List<String> types = new ArrayList<>();
+
+  /** By column name, a file in which that column contradicts its directory. */
+  private final Map<String, Location> conflictingFiles = new LinkedHashMap<>();
+
   private int fileCount;
   private boolean hasSkippedRows;
   private boolean areAllCellsQuoted = true;
@@ -221,6 +226,7 @@ public final class CsvTable implements AutoCloseable {
           if (options.findValue("type." + name).isPresent()) {
             refuseOverflow(name, index, type);
           }
+          types.add(type);
           items.add(
               (type.equals("VARCHAR") ? "text" + index : "value" + index + "::" + type)
                   + " AS "
@@ -260,8 +266,35 @@ public final class CsvTable implements AutoCloseable {
     return columns.keySet().stream().anyMatch(name::equalsIgnoreCase);
   }
 
+  /**
+   * Marks the column {@code directoryName} as ambiguous if a cell differs from {@code textSql}, the
+   * text of its file's directory. Call it after {@link #formatSelectList}.
+   */
+  public void checkDirectoryValues(String directoryName, String textSql, List<Location> files) {
+    List<String> names = List.copyOf(columns.keySet());
+    int index =
+        IntStream.range(0, names.size())
+            .filter(candidate -> names.get(candidate).equalsIgnoreCase(directoryName))
+            .findFirst()
+            .orElseThrow();
+    String sql =
+        "SELECT file_index FROM %1$s WHERE text%2$d <> %3$s AND TRY_CAST(value%2$d AS %4$s) IS DISTINCT FROM TRY_CAST(%3$s AS %4$s) LIMIT 1";
+    engine
+        .query(
+            String.format(java.util.Locale.ROOT, sql, NAME, index, textSql, types.get(index)),
+            row -> row.getInt(1))
+        .forEach(fileIndex -> conflictingFiles.put(names.get(index), files.get(fileIndex)));
+  }
+
   /** Refuses any of {@code names} whose values can be read in two ways. */
   public void refuseAmbiguousColumns(Set<String> names) {
+    for (String name : names) {
+      if (conflictingFiles.containsKey(name)) {
+        throw StagewriteException.ofInvalidInput(
+            "Column '%s' of input '%s' has other values in %s than the directory of that name. Rename the directory, or correct the file",
+            name, options.inputName(), conflictingFiles.get(name));
+      }
+    }
     names.stream().map(columns::get).filter(Objects::nonNull).forEach(CsvColumn::refuseAmbiguity);
   }
 
