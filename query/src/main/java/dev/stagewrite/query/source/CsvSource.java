@@ -1,5 +1,6 @@
 package dev.stagewrite.query.source;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -24,10 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
@@ -154,6 +158,32 @@ public final class CsvSource implements InputSource {
           input.files().get(0).location(),
           table.hasSkippedRows() ? "Remove the title rows above it and pass" : "Pass",
           options.formatArgument("header=true"));
+    }
+  }
+
+  /**
+   * Returns the result of {@code step}. If it refuses its input, the message also names the CSV
+   * columns of {@code sources} that are text only because they have no value.
+   */
+  public static <T> T explainEmptyColumns(Collection<InputSource> sources, Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (StagewriteException e) {
+      StringJoiner hints = new StringJoiner(" ");
+      for (InputSource source : sources) {
+        if (source instanceof CsvSource csv && !csv.table.listEmptyColumns().isEmpty()) {
+          hints.add(
+              "The columns %s of CSV input '%s' have no value, so they are VARCHAR. To give one another type, pass %s."
+                  .formatted(
+                      csv.table.listEmptyColumns(),
+                      csv.options.inputName(),
+                      csv.options.formatArgument("type.COLUMN=TYPE")));
+        }
+      }
+      if (hints.length() == 0 || e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      throw new StagewriteException(e.getCode(), e.getMessage() + "\n" + hints, e);
     }
   }
 

@@ -35,7 +35,9 @@ final class DirectoryConflicts {
     if (bound instanceof byte[] bytes && value instanceof byte[] expected) {
       String text = new String(bytes, UTF_8);
       // The last character of a truncated upper bound is incremented.
-      return bytes.length >= MINIMUM_TRUNCATED_BYTES && bytes.length < expected.length
+      boolean mayBeTruncated =
+          bytes.length >= MINIMUM_TRUNCATED_BYTES && bytes.length < expected.length;
+      return mayBeTruncated
           ? !new String(expected, UTF_8)
               .startsWith(text.substring(0, text.offsetByCodePoints(text.length(), -1)))
           : ValueRange.compareBounds(bound, value) != 0;

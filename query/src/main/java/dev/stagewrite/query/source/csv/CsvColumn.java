@@ -108,6 +108,10 @@ final class CsvColumn {
     return !valueTypes.isEmpty() && word == null;
   }
 
+  boolean isUntyped() {
+    return explicitType == null && valueTypes.isEmpty() && placeholder == null;
+  }
+
   boolean hasWordAsName() {
     return !NON_WORD_PATTERN.matcher(name).matches()
         && !CsvFormatDetector.isValue(name)

@@ -261,6 +261,11 @@ public final class CsvTable implements AutoCloseable {
         .orElse(null);
   }
 
+  /** Returns the columns that are text only because they have no value. */
+  public List<String> listEmptyColumns() {
+    return columns.values().stream().filter(CsvColumn::isUntyped).map(CsvColumn::getName).toList();
+  }
+
   /** Returns whether a column has this name, in any letter case. */
   public boolean hasColumn(String name) {
     return columns.keySet().stream().anyMatch(name::equalsIgnoreCase);
@@ -277,11 +282,15 @@ public final class CsvTable implements AutoCloseable {
             .filter(candidate -> names.get(candidate).equalsIgnoreCase(directoryName))
             .findFirst()
             .orElseThrow();
-    String sql =
-        "SELECT file_index FROM %1$s WHERE text%2$d <> %3$s AND TRY_CAST(value%2$d AS %4$s) IS DISTINCT FROM TRY_CAST(%3$s AS %4$s) LIMIT 1";
     engine
         .query(
-            String.format(java.util.Locale.ROOT, sql, NAME, index, textSql, types.get(index)),
+            String.format(
+                java.util.Locale.ROOT,
+                "SELECT file_index FROM %1$s WHERE text%2$d <> %3$s AND TRY_CAST(value%2$d AS %4$s) IS DISTINCT FROM TRY_CAST(%3$s AS %4$s) LIMIT 1",
+                NAME,
+                index,
+                textSql,
+                types.get(index)),
             row -> row.getInt(1))
         .forEach(fileIndex -> conflictingFiles.put(names.get(index), files.get(fileIndex)));
   }
