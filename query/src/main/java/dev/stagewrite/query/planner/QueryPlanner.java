@@ -230,11 +230,7 @@ public final class QueryPlanner {
     Function<String, BoundQuery> binder =
         sql ->
             new BoundQuery(
-                engine,
-                original.withSql(
-                    EngineGuards.rewriteSql(
-                        engine, sql, schemas.values().stream().flatMap(List::stream).toList())),
-                schemas);
+                engine, original.withSql(EngineGuards.rewriteSql(engine, sql, schemas)), schemas);
     String shortened = LongInLists.rewriteSql(engine, original.sql());
     try {
       return binder.apply(shortened);
