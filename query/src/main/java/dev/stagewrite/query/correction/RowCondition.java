@@ -10,6 +10,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.NanosecondCastGuard;
 import dev.stagewrite.query.type.SqlType;
 import java.util.List;
 import java.util.Locale;
@@ -59,6 +60,7 @@ public record RowCondition(String sql) {
             text);
       }
     }
+    sql = NanosecondCastGuard.rewriteCondition(engine, sql, columns);
     String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql, columns);
     RowCondition condition =
         new RowCondition(
