@@ -187,15 +187,25 @@ public final class QueryPlanner {
     sources.putAll(otherSources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
-    BoundQuery query = guardSubqueryCasts(engine, bindQuery(engine, original, schemas), schemas);
+    BoundQuery query =
+        CsvSource.explainEmptyColumns(
+            sources.values(),
+            () -> guardSubqueryCasts(engine, bindQuery(engine, original, schemas), schemas));
     SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
     Schema resultSchema = OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds);
     checkCsvHeaders(query, sources, resultSchema, head);
     TableDefinition table =
-        SchemaAssigner.assignDefinition(
-            resultSchema, request.partitionBy(), request.mode(), head, /* checksNulls= */ true);
+        CsvSource.explainEmptyColumns(
+            sources.values(),
+            () ->
+                SchemaAssigner.assignDefinition(
+                    resultSchema,
+                    request.partitionBy(),
+                    request.mode(),
+                    head,
+                    /* checksNulls= */ true));
     if (request.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       SchemaAssigner.checkTimeZone(table, request.mode(), request.parseTimeZone());
     }
