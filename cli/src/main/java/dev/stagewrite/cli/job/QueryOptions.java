@@ -153,7 +153,7 @@ public final class QueryOptions {
       names = "--csv-option",
       paramLabel = "INPUT.KEY=VALUE",
       description =
-          "How to read a CSV input: header, null, type.COLUMN, decimal, date-order or escape. Repeatable.")
+          "How to read a CSV input: header, null, type.COLUMN, decimal, date-order, escape, delimiter or totals. Repeatable.")
   private List<String> csvOptions = new ArrayList<>();
 
   @Mixin private ParameterOption parameters;

@@ -73,6 +73,14 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
+  void namesTheOptionForColumnWithoutValues() {
+    fixture.addCsvInput("ports", "port,fee\nBusan,\n");
+    assertThatThrownBy(
+            () -> fixture.openJob(fixture.createRequest("SELECT fee * 2 AS fee FROM ports")))
+        .hasMessageContainingAll("[fee]", "--csv-option 'ports.type.");
+  }
+
+  @Test
   void acceptsHeaderWhoseNamesTheQueryUses() {
     fixture.addCsvInput("ports", "Port,Country\n" + ROWS);
     for (String sql :

@@ -61,6 +61,20 @@ class IcebergInputTest extends IcebergTestBase {
   }
 
   @Test
+  void readsStructThatHasNoneOfItsCurrentFields() throws IOException {
+    appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
+    table
+        .updateSchema()
+        .addColumn("stops", "dock", Types.StringType.get())
+        .deleteColumn("stops.port")
+        .deleteColumn("stops.code")
+        .commit();
+    exportTable();
+    assertThat(fixture.queryInput(METADATA_FILE, "SELECT stops FROM t"))
+        .containsExactly("[{'dock': NULL}]");
+  }
+
+  @Test
   void prunesByPartitionWithoutReadingDataFilesAcrossSpecs() throws IOException {
     appendFile("1.parquet", "day=2027-01-01", FIELD_IDS);
     appendFile("2.parquet", "day=2027-01-02", FIELD_IDS);
