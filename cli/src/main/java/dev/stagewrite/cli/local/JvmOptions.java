@@ -50,8 +50,11 @@ public final class JvmOptions {
           ? List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow")
           : List.of();
 
-  /** Precedes the directory from which Snappy loads its native library without unpacking it. */
-  public static final String SNAPPY_DIRECTORY_PREFIX = "-Dorg.xerial.snappy.lib.path=";
+  /** Names the directory from which Snappy loads its native library without unpacking it. */
+  public static final String SNAPPY_DIRECTORY_PROPERTY = "org.xerial.snappy.lib.path";
+
+  /** Precedes that directory in a JVM's arguments. */
+  public static final String SNAPPY_DIRECTORY_PREFIX = "-D" + SNAPPY_DIRECTORY_PROPERTY + "=";
 
   private JvmOptions() {}
 

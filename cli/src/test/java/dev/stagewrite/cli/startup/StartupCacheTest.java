@@ -2,6 +2,7 @@ package dev.stagewrite.cli.startup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cli.local.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,5 +29,40 @@ class StartupCacheTest {
         .extracting(event -> event.getString("path"))
         .contains(cache.toString(), archive.toString(), cache.resolve("arguments.tmp").toString());
     assertThat(cache.resolve("arguments")).content().contains("a.jar");
+  }
+
+  @Test
+  void keepsCacheOfRunningProcess(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    Path cache = Files.createDirectory(directory.resolve("cache"));
+    Files.createFile(cache.resolve("arguments"));
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JvmOptions.SNAPPY_DIRECTORY_PREFIX + cache,
+                "-cp",
+                System.getProperty("java.class.path"),
+                CacheUser.class.getName())
+            .start();
+    assertThat(process.getInputStream().read()).isEqualTo('.');
+
+    StartupCache.deleteUnusedCache(cache);
+    assertThat(cache).exists();
+
+    process.getOutputStream().close();
+    assertThat(process.waitFor()).isZero();
+    StartupCache.deleteUnusedCache(cache);
+    assertThat(cache).doesNotExist();
+  }
+
+  /** Retains its cache until its standard input ends. */
+  static final class CacheUser {
+    private CacheUser() {}
+
+    public static void main(String[] arguments) throws IOException {
+      StartupCache.retainOwnCache();
+      System.out.println(".");
+      System.in.transferTo(System.out);
+    }
   }
 }

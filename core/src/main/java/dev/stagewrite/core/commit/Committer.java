@@ -13,9 +13,11 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -48,6 +50,11 @@ public final class Committer {
 
   private static final long REFRESH_INTERVAL_MILLIS = 1000;
 
+  /** Files are checked again after this time for each file, so that this costs a fixed share. */
+  private static final long CHECK_AGE_MILLIS_PER_FILE = 100;
+
+  private static final long MAXIMUM_CHECK_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
+
   private final Job job;
   private final Table table;
   private final JobStateMachine stateMachine;
@@ -56,6 +63,10 @@ public final class Committer {
   private final IntFunction<@Nullable String> generationOfIndex;
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
+
+  /** No check of a file is older. */
+  private volatile long oldestCheckMillis;
+
   private volatile String commitPhases = "";
   private volatile VersionChecker checker = this::refuseChecks;
   private volatile List<String> jobChecks = List.of();
@@ -77,6 +88,7 @@ public final class Committer {
     this.collector = new FragmentCollector(job);
     this.recovery = new ProgressRecovery(job, collector, generationOfIndex);
     this.generationOfIndex = generationOfIndex;
+    this.oldestCheckMillis = table.getEnvironment().clock().millis();
   }
 
   /**
@@ -233,6 +245,7 @@ public final class Committer {
 
   /** Refuses a lost or restored pointer that no pointer record reveals, as in release 0.1.0. */
   private CommitBase readBase(JobStateMachine.Observation openState, @Nullable TableHead head) {
+    MountChecker.checkTable(table);
     long plannedVersion = job.getPlan().baseVersion();
     if (head == null && plannedVersion > 0 && !table.isInCatalog()) {
       throw table.describeContradiction(
@@ -424,7 +437,23 @@ public final class Committer {
       checker.checkVersion(writeProposal(candidate, base), checks);
       timer.endPhase("check");
     }
+    repeatOldFileChecks(ranges, timer);
     return candidate;
+  }
+
+  /** Another engine's orphan cleaner can delete a staged file at any time before the commit. */
+  private void repeatOldFileChecks(List<RangeRecord> ranges, PhaseTimer timer) {
+    long nowMillis = table.getEnvironment().clock().millis();
+    long fileCount = collector.getTotals().fileCount();
+    if (fileCount > 0
+        && nowMillis - oldestCheckMillis
+            > Math.min(MAXIMUM_CHECK_AGE_MILLIS, fileCount * CHECK_AGE_MILLIS_PER_FILE)) {
+      StagedFileChecker fileChecker = new StagedFileChecker(job);
+      ranges.forEach(range -> range.manifests().forEach(fileChecker::addAdoptedManifest));
+      fileChecker.checkAdoptedFiles();
+      oldestCheckMillis = nowMillis;
+      timer.endPhase("recheck");
+    }
   }
 
   private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {

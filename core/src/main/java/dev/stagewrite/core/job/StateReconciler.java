@@ -7,8 +7,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.DiscardedVersions;
+import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
@@ -95,7 +98,8 @@ public final class StateReconciler {
 
   /**
    * Records that the job is COMMITTED and that its snapshot in {@code head} may be dropped. Until
-   * then the snapshot is the evidence of the commit (rules 8 and 25).
+   * then the snapshot is the evidence of the commit, and afterwards a second copy of the state
+   * (rules 8 and 25).
    */
   public void recordExpiry(TableHead head) {
     long version = CommitResult.of(head, jobId).version();
@@ -117,6 +121,18 @@ public final class StateReconciler {
       }
       if (current.state().isExpired()
           || stateMachine.writeState(current, current.state().toExpired()).isPresent()) {
+        table
+            .getStore()
+            .putObject(
+                table.getLayout().getExpiredState(jobId),
+                Payload.of(
+                        JobState.FORMAT.encodeRecord(
+                            current
+                                .state()
+                                .toCommitted(result, head.metadata().uuid())
+                                .toExpired()))
+                    .withReserveAccess(),
+                WriteCondition.NONE);
         return;
       }
     }
@@ -202,11 +218,48 @@ public final class StateReconciler {
   }
 
   /**
-   * Refuses a job without a snapshot whose files a retained version references: it was published in
-   * an expired version, and its state was lost or restored. It sends no request unless a version
-   * after {@code baseVersion} has expired.
+   * Refuses a job without a snapshot that was published in an expired version, and whose state was
+   * lost or restored. It sends no request unless a version after {@code baseVersion} has expired.
    */
   public void checkUnpublished(TableHead head, long baseVersion) {
+    checkFilesUnreferenced(head, baseVersion);
+    long retainedCount =
+        head.metadata().snapshots().stream()
+            .filter(snapshot -> snapshot.sequenceNumber() > baseVersion)
+            .count();
+    if (retainedCount < head.metadata().lastSequenceNumber() - baseVersion) {
+      checkNotExpired(head);
+    }
+  }
+
+  private void checkNotExpired(TableHead head) {
+    if (head.isInCatalog()) {
+      return;
+    }
+
+    Location copy = table.getLayout().getExpiredState(jobId);
+    CommitResult result =
+        JobState.FORMAT
+            .findRecord(table.getStore(), copy)
+            .filter(state -> findExclusion(state, head).isEmpty())
+            .map(JobState::result)
+            .orElse(null);
+    if (result != null
+        && stateMachine.findState().filter(found -> found.state().hasEnded()).isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Job '%s' is refused: it was already published as version %d of table %s, and its state %s was lost or restored. Replace that state by its copy %s, and use another job id for new rows",
+          jobId,
+          result.version(),
+          table.getLocation(),
+          table.getLayout().getJobState(jobId),
+          copy);
+    }
+  }
+
+  /** A catalog's engines and earlier releases expire versions without a copy of the state. */
+  private void checkFilesUnreferenced(TableHead head, long baseVersion) {
+
     List<Snapshot> oldestSnapshots =
         head.findSnapshotsWithExpiredParent().stream()
             .filter(snapshot -> snapshot.sequenceNumber() > baseVersion + 1)
@@ -233,6 +286,7 @@ public final class StateReconciler {
    * plan on {@code head}.
    */
   <T> T callWithOpenChecks(Optional<TableHead> head, Supplier<T> planning) {
+    MountChecker.checkTable(table);
 
     CompletableFuture<Void> checks =
         CompletableFuture.runAsync(
@@ -246,7 +300,8 @@ public final class StateReconciler {
               table.callWithHead(
                   head,
                   current -> {
-                    current.ifPresent(found -> checkUnpublished(found, 0));
+                    current.ifPresent(found -> checkFilesUnreferenced(found, 0));
+                    current.ifPresent(this::checkNotExpired);
                     return current;
                   });
             },

@@ -1,6 +1,7 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class TableProperties {
   private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
-  private static final String CHECK_PREFIX = PREFIX + "check.";
+  private static final String CHECK_PREFIX = StoredChecks.PROPERTY_PREFIX;
 
   private TableProperties() {}
 

@@ -13,8 +13,8 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms, between a listing and the deletion of its objects, that cleanup's evidence is still of
- * the job and the table that the listing saw (rule 10). Thread-safe.
+ * Confirms, after a listing, that the state and the head which were read before it are of the job
+ * and the table that the listing saw (rule 10). Thread-safe.
  */
 final class EvidenceValidator {
   private final Table table;
@@ -41,7 +41,7 @@ final class EvidenceValidator {
     validateTable();
   }
 
-  /** Throws CONFLICT unless the current head is the examined one or descends from it. */
+  /** Throws unless the current head is the examined one or descends from it. */
   void validateTable() {
     if (head == null
         || table
@@ -51,12 +51,11 @@ final class EvidenceValidator {
             .isPresent()) {
       return;
     }
-    validatedPointerValue =
-        table
-            .findHead()
-            .filter(current -> isDescendant(current, head))
-            .orElseThrow(table::describeReplacement)
-            .pointerValue();
+    TableHead current = table.loadHeadOfAnyLocation();
+    if (!isDescendant(current, head)) {
+      throw table.describeReplacement();
+    }
+    validatedPointerValue = current.pointerValue();
   }
 
   /** A copy has the UUID of its source, and an accepted pointer keeps the discarded records. */

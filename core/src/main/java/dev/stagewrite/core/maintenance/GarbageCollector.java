@@ -11,6 +11,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -232,6 +233,7 @@ public final class GarbageCollector {
       Map<String, JobState> states,
       boolean isDryRun,
       Function<TableHead, ReferencedFiles> readReferences) {
+    MountChecker.checkTable(table);
     return table.callWithHead(
         head -> {
           states.forEach(

@@ -27,6 +27,7 @@ import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -105,13 +106,18 @@ public final class TableCopier {
     TableHead head = source.loadHeadOfAnyLocation();
     new PointerHistory(source).checkHead(Optional.of(head));
     checkTarget(head, previous, targetStates);
-    head = copySnapshots(head, targetStates);
+    EvidenceValidator validator = new EvidenceValidator(source, Optional.of(head));
+    head = copySnapshots(head, targetStates, validator);
     new PrefixLister(source).awaitFreshListings();
-    List<String> skippedJobs = copyJobs(head, targetStates);
+    List<String> skippedJobs = copyJobs(head, targetStates, validator);
+    copyMissingObjects(TableLayout::getExpiredStatesPrefix, name -> true);
     Location metadataFile = target.getLayout().getMetadataFile(head.pointerValue());
     byte[] metadata =
         MetadataEditor.encodeCopy(
-            head.metadata(), target.getLayout().root(), uri -> resolveFile(target, uri).uri());
+            head.metadata(),
+            target.getLayout().root(),
+            uri -> resolveFile(target, uri).uri(),
+            StoredChecks.recordFormerName(head.metadata(), target.getLocation()));
     checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
     if (previous == null || !previous.pointerValue().equals(head.pointerValue())) {
       target.writeFile(metadataFile, metadata);
@@ -208,7 +214,8 @@ public final class TableCopier {
   }
 
   /** Returns the head that was copied, which is a later one if cleanup deleted a file meanwhile. */
-  private TableHead copySnapshots(TableHead head, Map<String, JobState> targetStates) {
+  private TableHead copySnapshots(
+      TableHead head, Map<String, JobState> targetStates, EvidenceValidator validator) {
     deleteSupersededStates(head, targetStates);
     try {
       head.metadata().snapshots().forEach(snapshot -> copySnapshot(head, snapshot));
@@ -219,7 +226,8 @@ public final class TableCopier {
       if (newHead.pointerValue().equals(head.pointerValue())) {
         throw e;
       }
-      return copySnapshots(newHead, targetStates);
+      validator.validateTable();
+      return copySnapshots(newHead, targetStates, validator);
     }
   }
 
@@ -351,8 +359,10 @@ public final class TableCopier {
   /**
    * Copies the state of each ended job and the plan of each retained one; returns the other jobs.
    */
-  private List<String> copyJobs(TableHead head, Map<String, JobState> targetStates) {
+  private List<String> copyJobs(
+      TableHead head, Map<String, JobState> targetStates, EvidenceValidator validator) {
     Map<String, JobState> states = new JobInspector(source).listStates();
+    validator.validateTable();
     parallelism.forEach(
         head.metadata().snapshots(),
         snapshot -> {

@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -36,7 +37,11 @@ public final class TableDropper {
               "|",
               "_(jobs|exchange|pointers|states)/.*",
               "data/[^/]+/[0-9a-f]{2}/[0-9]+-" + UUID_PATTERN + "-[0-9]+\\.parquet",
-              "metadata/[0-9]+-" + UUID_PATTERN + "\\.metadata\\.json",
+              "metadata/[0-9]+-"
+                  + UUID_PATTERN
+                  + "("
+                  + StoredChecks.POINTER_SUFFIX
+                  + ")?\\.metadata\\.json",
               "metadata/[^/]+/(snap-[0-9]+|" + UUID_PATTERN + ")\\.avro(\\.checksums)?",
               ".*\\.probe-" + UUID_PATTERN));
   private static final int REPORTED_LOCATION_LIMIT = 100;

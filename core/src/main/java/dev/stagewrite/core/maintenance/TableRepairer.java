@@ -193,7 +193,8 @@ public final class TableRepairer {
         DiscardedVersions.discardVersions(editor, head, lastVersion);
         editor.removeSnapshots(
             droppedSnapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet()));
-        PointerUpdate update = table.prepareUpdate(pointer.orElseThrow().etag(), lastNumber + 1);
+        PointerUpdate update =
+            table.prepareUpdate(pointer.orElseThrow().etag(), lastNumber + 1, head, editor);
         table.writeMetadata(update, editor);
         table.ensurePointerRecord(head);
         publishUpdate(update);

@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.MetadataEditor;
+import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -70,7 +71,7 @@ public final class VersionManager {
     return applyChange(
         isDryRun,
         head -> {
-          List<Snapshot> expired = selectExpiredSnapshots(head.metadata(), olderThan, retainLast);
+          List<Snapshot> expired = selectExpiredSnapshots(head, olderThan, retainLast);
           Set<Long> expiredIds =
               expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
           Map<Boolean, List<Long>> versions =
@@ -176,7 +177,8 @@ public final class VersionManager {
   }
 
   private List<Snapshot> selectExpiredSnapshots(
-      TableMetadata metadata, Duration olderThan, int retainLast) {
+      TableHead head, Duration olderThan, int retainLast) {
+    TableMetadata metadata = head.metadata();
     List<HistoryEntry> log = metadata.snapshotLog();
     Map<Long, Integer> lastLogIndexes = new HashMap<>();
     IntStream.range(0, log.size())
@@ -187,7 +189,8 @@ public final class VersionManager {
         snapshot -> lastLogIndexes.getOrDefault(snapshot.snapshotId(), -1) + 1;
     Set<Long> referencedIds =
         metadata.refs().values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
-    long nowMillis = table.getEnvironment().clock().millis();
+    long limitMillis = table.getEnvironment().clock().millis() - olderThan.toMillis();
+    PublicationTimes times = new PublicationTimes(table, head);
     return metadata.snapshots().stream()
         .sorted(
             Comparator.comparing(getSuccessorIndex)
@@ -197,15 +200,15 @@ public final class VersionManager {
         .filter(
             snapshot ->
                 !referencedIds.contains(snapshot.snapshotId())
-                    && Math.max(
-                            0,
-                            nowMillis
-                                - log.get(getSuccessorIndex.apply(snapshot)).timestampMillis())
-                        >= olderThan.toMillis())
+                    && (olderThan.isZero()
+                        || times.wasPublishedBy(
+                            log.get(getSuccessorIndex.apply(snapshot)).timestampMillis(),
+                            limitMillis)))
         .toList();
   }
 
   private <T> T applyChange(boolean isDryRun, Function<TableHead, Change<T>> planChange) {
+    MountChecker.checkTable(table);
     while (true) {
       Optional<TableHead> found = table.findHead();
       new PointerHistory(table).checkHead(found);
@@ -217,7 +220,7 @@ public final class VersionManager {
       }
       MetadataEditor editor = new MetadataEditor(table, head);
       edit.accept(editor);
-      PointerUpdate update = table.prepareUpdate(head);
+      PointerUpdate update = table.prepareUpdate(head, editor);
       Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
       table.writeMetadata(update, editor);
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -99,6 +100,12 @@ public final class MetadataEditor {
     return assigned;
   }
 
+  Map<String, String> getProperties() {
+    return root.path("properties")
+        .propertyStream()
+        .collect(Collectors.toMap(Map.Entry::getKey, property -> property.getValue().asText()));
+  }
+
   public String getTableUuid() {
     return root.get("table-uuid").textValue();
   }
@@ -113,9 +120,13 @@ public final class MetadataEditor {
    * metadata log.
    */
   public static byte[] encodeCopy(
-      TableMetadata metadata, Location root, UnaryOperator<String> relocateFile) {
+      TableMetadata metadata,
+      Location root,
+      UnaryOperator<String> relocateFile,
+      Map<String, String> addedProperties) {
     ObjectNode copy = parseObject(TableMetadataParser.toJson(metadata)).put("location", root.uri());
     copy.putArray("metadata-log");
+    addedProperties.forEach(copy.withObjectProperty("properties")::put);
     for (JsonNode snapshot : copy.get("snapshots")) {
       ((ObjectNode) snapshot)
           .put("manifest-list", relocateFile.apply(snapshot.get("manifest-list").textValue()));

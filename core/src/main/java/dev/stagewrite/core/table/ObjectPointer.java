@@ -22,7 +22,7 @@ record ObjectPointer(Table table) implements VersionPointer {
   @Override
   public PreparedUpdate prepareCommit(
       @Nullable TableHead base, MetadataEditor editor, long openedAtMillis) {
-    PointerUpdate update = table.prepareUpdate(base);
+    PointerUpdate update = table.prepareUpdate(base, editor);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
     return new PreparedUpdate(
         update, Map.of(metadataFile, () -> editor.encodeMetadata(metadataFile)));
@@ -70,8 +70,9 @@ record ObjectPointer(Table table) implements VersionPointer {
           table.getLocation(),
           damage.get());
     }
-    PointerUpdate fence = table.prepareUpdate(head);
-    table.writeMetadata(fence, new MetadataEditor(table, head));
+    MetadataEditor editor = new MetadataEditor(table, head);
+    PointerUpdate fence = table.prepareUpdate(head, editor);
+    table.writeMetadata(fence, editor);
     table.ensurePointerRecord(head);
     if (applyUpdate(fence)) {
       table.createPointerRecord(fence.pointerValue());

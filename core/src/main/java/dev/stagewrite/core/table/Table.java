@@ -295,16 +295,21 @@ public final class Table {
   /**
    * Names the metadata that follows {@code base}, which is null for a new table. Writes nothing.
    */
-  public PointerUpdate prepareUpdate(@Nullable TableHead base) {
-    return base == null
-        ? prepareUpdate(null, 1)
-        : prepareUpdate(base.pointerEtag(), base.getNumber() + 1);
+  public PointerUpdate prepareUpdate(@Nullable TableHead base, MetadataEditor editor) {
+    return prepareUpdate(
+        base == null ? null : base.pointerEtag(),
+        base == null ? 1 : base.getNumber() + 1,
+        base,
+        editor);
   }
 
   /** Names new metadata with {@code number}. Only a repair skips numbers. */
-  public PointerUpdate prepareUpdate(@Nullable String baseEtag, long number) {
+  public PointerUpdate prepareUpdate(
+      @Nullable String baseEtag, long number, @Nullable TableHead base, MetadataEditor editor) {
     return new PointerUpdate(
-        baseEtag, String.format(Locale.ROOT, "%05d-%s", number, environment.generateUuid()));
+        baseEtag,
+        String.format(Locale.ROOT, "%05d-%s", number, environment.generateUuid())
+            + StoredChecks.choosePointerSuffix(base, editor.getProperties()));
   }
 
   /**
@@ -320,15 +325,16 @@ public final class Table {
    * update.
    */
   public void createPointerRecord(String pointerValue) {
-    createPointerRecord(TableHead.parseNumber(pointerValue).orElseThrow(), pointerValue);
+    createPointerRecord(
+        TableHead.parseNumber(pointerValue).orElseThrow(),
+        new PointerRecord(pointerValue, environment.clock().millis()));
   }
 
-  private void createPointerRecord(long number, String pointerValue) {
+  private void createPointerRecord(long number, PointerRecord record) {
     getStore()
         .putObject(
             layout.getPointerRecord(number),
-            Payload.of(PointerRecord.FORMAT.encodeRecord(new PointerRecord(pointerValue)))
-                .withReserveAccess(),
+            Payload.of(PointerRecord.FORMAT.encodeRecord(record)).withReserveAccess(),
             WriteCondition.IF_ABSENT);
   }
 
@@ -348,14 +354,23 @@ public final class Table {
             .flatMap(file -> getLayout().findPointerValue(file).stream())
             .toList();
     if (!head.hasChecksum()) {
-      environment.parallelism().forEach(loggedValues, this::createPointerRecord);
+      environment
+          .parallelism()
+          .forEach(
+              loggedValues,
+              value ->
+                  createPointerRecord(
+                      TableHead.parseNumber(value).orElseThrow(), new PointerRecord(value, null)));
     }
     long firstNumber =
         loggedValues.isEmpty()
             ? head.getNumber()
             : TableHead.parseNumber(loggedValues.get(loggedValues.size() - 1)).orElseThrow() + 1;
     for (long number = firstNumber; number <= head.getNumber(); number++) {
-      createPointerRecord(number, head.pointerValue());
+      createPointerRecord(
+          number,
+          new PointerRecord(
+              head.pointerValue(), head.hasChecksum() ? environment.clock().millis() : null));
     }
   }
 

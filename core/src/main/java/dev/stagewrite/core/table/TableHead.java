@@ -43,7 +43,8 @@ public record TableHead(
 
   static final String SPEC_ID_PROPERTY = "stagewrite.spec-id";
   static final String ROLLED_BACK_PROPERTY = "stagewrite.rolled-back-versions";
-  private static final Pattern POINTER_PATTERN = Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}");
+  private static final Pattern POINTER_PATTERN =
+      Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}(" + StoredChecks.POINTER_SUFFIX + ")?");
 
   /**
    * Returns the head of a catalog table, which has no pointer value and needs no pointer record.

@@ -105,6 +105,16 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
     return root.resolve("_pointers");
   }
 
+  /** Returns the prefix of the second copies of expired jobs' states. */
+  public Location getExpiredStatesPrefix() {
+    return getPointerRecordPrefix().resolve("jobs");
+  }
+
+  /** Returns the key of the second copy of an expired job's state. */
+  public Location getExpiredState(String jobId) {
+    return getExpiredStatesPrefix().resolve(jobId + ".state");
+  }
+
   /** Returns the key of the record of the pointer update with {@code number}. */
   public Location getPointerRecord(long number) {
     return getPointerRecordPrefix().resolve(String.valueOf(number));

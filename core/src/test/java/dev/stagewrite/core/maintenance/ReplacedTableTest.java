@@ -97,6 +97,24 @@ class ReplacedTableTest {
                 .isEqualTo(JobState.Status.OPEN));
   }
 
+  @Test
+  void copyDoesNotFollowSourceThatWasCreatedAgain() {
+    pauseAtEveryRequest(
+        () -> {
+          fixture.commitJob("first", APPEND, "a");
+          TableCopier.copyTable(fixture.table, Table.at(fixture.table.getEnvironment(), BACKUP));
+          fixture.commitJob("second", APPEND, "b");
+        },
+        table -> TableCopier.copyTable(table, Table.at(fixture.table.getEnvironment(), BACKUP)),
+        () -> fixture.commitJob("other", APPEND, "c"),
+        () ->
+            assertThat(
+                    Table.at(fixture.table.getEnvironment(), BACKUP)
+                        .loadHead()
+                        .hasPublished("first"))
+                .isTrue());
+  }
+
   private static void collectGarbage(Table table, boolean isWholeTable) {
     if (isWholeTable) {
       new GarbageCollector(table).collectTable(false);

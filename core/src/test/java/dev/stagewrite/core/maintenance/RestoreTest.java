@@ -182,6 +182,7 @@ class RestoreTest {
           .isEqualTo(version == 1 ? List.of("a", "d") : List.of("a", "b", "c", "d"));
       if (version == 1) {
         assertThat(fixture.listPaths("_pointers/"))
+            .filteredOn(path -> path.matches(".*/[0-9]+"))
             .hasSize((int) fixture.table.loadHead().getNumber());
       }
     }
@@ -211,6 +212,35 @@ class RestoreTest {
 
     assertThat(new TableRepairer(Table.at(environment, location)).acceptPointer(true).version())
         .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesIdOfExpiredJobWithoutStateAndFiles(boolean isCopied) {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    new GarbageCollector(fixture.table).collectTable(false);
+    if (isCopied) {
+      Table backup =
+          Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/invoices"));
+      TableCopier.copyTable(fixture.table, backup);
+      new TableDropper(fixture.table).dropTable(false);
+      TableCopier.copyTable(backup, fixture.table);
+      new TableDropper(backup).dropTable(false);
+    }
+    deleteObjects("_states/first/");
+
+    assertFailure(
+        () -> fixture.openJob("first", APPEND, 1),
+        ErrorCode.CORRUPT_DATA,
+        "already published as version 1");
+
+    fixture.table.writeFile(
+        fixture.table.getLayout().getJobState("first"),
+        fixture.store.readObject(fixture.table.getLayout().getExpiredState("first")));
+    assertThat(new JobStateMachine(fixture.table, "first").abortJob("test").status())
+        .isEqualTo(JobState.Status.COMMITTED);
   }
 
   private static void appendRow(Table table, String jobId) {

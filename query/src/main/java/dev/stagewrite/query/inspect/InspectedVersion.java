@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.QueryRequest;
@@ -116,7 +117,9 @@ final class InspectedVersion {
     if (isResult && job != null && ResultFiles.hasResult(job)) {
       return Optional.of(new FilteredSource(openSnapshot(name, snapshot), resultFilter));
     }
-    if (isResult || name.equalsIgnoreCase(table.getLocation().getName())) {
+    if (isResult
+        || name.equalsIgnoreCase(table.getLocation().getName())
+        || StoredChecks.readFormerNames(metadata).contains(name)) {
       return Optional.of(openSnapshot(name, snapshot));
     }
     if (job == null) {

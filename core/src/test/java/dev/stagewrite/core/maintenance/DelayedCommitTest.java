@@ -1,0 +1,56 @@
+package dev.stagewrite.core.maintenance;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DelayedCommitTest {
+  private static final Duration DELAY = Duration.ofHours(1);
+
+  private final TestTable fixture = new TestTable();
+  private final VersionManager manager = new VersionManager(fixture.table);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryCountsFromPublication(boolean hasLaterUpdate) {
+    fixture.commitJob("first", OVERWRITE, "a");
+    Committer committer = new Committer(fixture.stageJob("second", OVERWRITE, "b"));
+    committer.setChecker((proposal, checks) -> fixture.advanceClock(DELAY), List.of("slow"));
+    committer.commitJob();
+    fixture.advanceClock(DELAY.minusMillis(1));
+    if (hasLaterUpdate) {
+      manager.createTag("audit", null, false);
+    }
+
+    assertThat(manager.expireVersions(DELAY, 1, false).expiredVersions()).isEmpty();
+    fixture.advanceClock(Duration.ofMillis(1));
+    assertThat(manager.expireVersions(DELAY, 1, false).expiredVersions()).containsExactly(1L);
+  }
+
+  @Test
+  void commitRepeatsOldCheckOfFile() {
+    Job job = fixture.openJob("job", APPEND, 2);
+    Committer committer = new Committer(job);
+    committer.addFragment(TestTable.stageBatch(job, 0, "a"));
+    fixture
+        .store
+        .getObjects()
+        .remove(TestTable.LOCATION.resolve(fixture.listPaths("data/").get(0)));
+    fixture.advanceClock(DELAY);
+    committer.addFragment(TestTable.stageBatch(job, 1, "b"));
+
+    assertFailure(committer::commitJob, ErrorCode.OBJECT_CHANGED, "is missing");
+    assertThat(fixture.readRows()).isEmpty();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.maintenance.TableCopier;
+import dev.stagewrite.core.maintenance.TableDropper;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestTable;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class StoredChecksTest {
+  /** The pointer values that releases 0.1.0 and 0.2.0 accept. */
+  private static final Pattern RELEASED_PATTERN = Pattern.compile("[0-9]{5,18}-[0-9a-f-]{36}");
+
+  private static final String CHECK = StoredChecks.PROPERTY_PREFIX + "positive";
+
+  private final TestTable fixture = new TestTable();
+
+  @Test
+  void earlierReleasesRefusePointerWhileTableHasNewCheck() {
+    assertThat(commitProperties("first", Map.of())).matches(RELEASED_PATTERN);
+    assertThat(commitProperties("second", Map.of(CHECK, "FROM t"))).doesNotMatch(RELEASED_PATTERN);
+    new VersionManager(fixture.table).createTag("audit", null, false);
+    assertThat(commitProperties("third", Map.of())).doesNotMatch(RELEASED_PATTERN);
+    assertThat(commitProperties("fourth", Map.of(CHECK, ""))).matches(RELEASED_PATTERN);
+
+    new TableDropper(fixture.table).dropTable(false);
+    assertThat(fixture.listPaths("")).isEmpty();
+  }
+
+  @Test
+  void copyRecordsNameThatChecksUse() {
+    commitProperties("first", Map.of(CHECK, "FROM Invoices WHERE amount < 0"));
+    Table backup = Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/monday"));
+    Table restored =
+        Table.at(fixture.table.getEnvironment(), Location.parse("s3://warehouse/restored"));
+
+    TableCopier.copyTable(fixture.table, backup);
+    TableCopier.copyTable(backup, restored);
+
+    assertThat(StoredChecks.readFormerNames(restored.loadHead().metadata()))
+        .containsExactly("invoices");
+  }
+
+  private String commitProperties(String jobId, Map<String, String> properties) {
+    new JobOpener(fixture.table)
+        .openJob(
+            jobId,
+            Map.of(),
+            head ->
+                JobDefinition.of(
+                        APPEND,
+                        SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
+                        0)
+                    .withProperties(properties));
+    Committer committer = new Committer(Job.load(fixture.table, jobId));
+    committer.setChecker((proposal, checks) -> {}, List.of());
+    committer.commitJob();
+    return fixture.table.loadHead().pointerValue();
+  }
+}
