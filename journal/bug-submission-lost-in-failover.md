@@ -8,4 +8,4 @@
 
 **Fix.** Each submission has a random `submissionId`, which `progress` takes. The registry lists the ids of a running job. A coordinator answers `NOT_RUNNING` for an id that it does not know, and the client resends. Resending after every takeover would discard the work of a restarted job. Cost: coordinators must be upgraded before their clients.
 
-**Test.** `SubmissionOutcomeTest.resendsRestartThatFailoverLost` and `refusesOtherSqlThatFailoverLost`; `keepsPlanOfRestartAcrossFailover` covers the resend.
+**Test.** `SubmissionOutcomeTest.resendsRestartThatFailoverLost` and `refusesOtherSqlThatFailoverLost`; `keepsPlanOfRestartAcrossFailover` covers the resend. `ClusterSimulationTest.givesEachSubmissionItsOwnOutcome` mixes restarts, aborts, `--no-commit` and other SQL with faults.

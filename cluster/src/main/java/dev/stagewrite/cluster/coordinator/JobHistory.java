@@ -163,12 +163,14 @@ final class JobHistory {
     return statuses.values().stream().flatMap(Optional::stream).toList();
   }
 
-  synchronized JobRegistry createRegistry(List<JobEntry> jobs, List<JobKey> uncleanedJobs) {
+  synchronized JobRegistry createRegistry(
+      List<JobEntry> jobs, List<JobKey> uncleanedJobs, List<String> committedSubmissions) {
     return new JobRegistry(
         jobs,
         uncleanedJobs,
         List.copyOf(statuses.keySet()),
-        new LinkedHashMap<>(lastCommitMillisByTable));
+        new LinkedHashMap<>(lastCommitMillisByTable),
+        committedSubmissions);
   }
 
   private static <K, V> void putLast(Map<K, V> map, K key, V value, int sizeLimit) {

@@ -126,6 +126,7 @@ final class JobManager implements JobService {
       (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::recoverJob);
     }
     context.history().restoreHistory(registry);
+    submissions.restoreCommits(registry.committedSubmissions());
     registry.uncleanedJobs().forEach(context.cleaner()::scheduleCleanup);
   }
 
@@ -214,7 +215,15 @@ final class JobManager implements JobService {
         : submissions
             .findJob(key)
             .map(this::awaitOwnOutcome)
-            .orElseGet(() -> OutcomeReader.describeAbsence(key.toJobKey()));
+            .orElseGet(() -> describeUnknownSubmission(key));
+  }
+
+  /** A resend of a submission that has committed would create a dropped table again. */
+  private JobProgress describeUnknownSubmission(SubmissionKey key) {
+    JobKey job = key.toJobKey();
+    return submissions.wasCommitted(key) && outcomes.findState(job).isEmpty()
+        ? JobProgress.ofEmpty(job, JobProgress.Phase.FAILED, ManagedJob.describeDeletion(job))
+        : OutcomeReader.describeAbsence(job);
   }
 
   JobProgress awaitProgressOrRefusal(SubmissionKey key) {
@@ -297,7 +306,8 @@ final class JobManager implements JobService {
                     job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
                 .map(job -> job.createRegistryEntry(submissions.listIds(job)))
                 .toList(),
-            context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT));
+            context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT),
+            submissions.listCommits());
   }
 
   List<JobStatus> getJobStatuses() {

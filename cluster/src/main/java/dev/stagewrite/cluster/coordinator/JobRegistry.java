@@ -1,8 +1,10 @@
 package dev.stagewrite.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.cluster.api.JobKey;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The work that a coordinator passes to its successor.
@@ -10,11 +12,18 @@ import java.util.Map;
  * @param uncleanedJobs the latest ended jobs whose cleanup is due
  * @param endedJobs the latest jobs that have a stored profile, oldest first
  * @param lastCommitMillisByTable the tables that this cluster committed to most recently
+ * @param committedSubmissions the digests of the latest submissions whose job has committed
  */
 record JobRegistry(
     List<JobEntry> jobs,
     List<JobKey> uncleanedJobs,
     List<JobKey> endedJobs,
-    Map<String, Long> lastCommitMillisByTable) {
-  static final JobRegistry EMPTY = new JobRegistry(List.of(), List.of(), List.of(), Map.of());
+    Map<String, Long> lastCommitMillisByTable,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> committedSubmissions) {
+  static final JobRegistry EMPTY =
+      new JobRegistry(List.of(), List.of(), List.of(), Map.of(), List.of());
+
+  JobRegistry {
+    committedSubmissions = Objects.requireNonNullElse(committedSubmissions, List.of());
+  }
 }

@@ -65,7 +65,7 @@ final class ManagedJob implements StageTracker.Owner {
   private volatile @Nullable StageTracker tracker;
 
   /** Present in ENDED and REFUSED. */
-  private @Nullable JobStatus finalStatus;
+  private volatile @Nullable JobStatus finalStatus;
 
   /** {@code state} is OPENING for a submission, and LOADING for an entry of the registry. */
   ManagedJob(TermContext context, JobEntry entry, LifecycleState state) {
@@ -435,6 +435,11 @@ final class ManagedJob implements StageTracker.Owner {
 
   LifecycleState getState() {
     return state;
+  }
+
+  boolean isCommitted() {
+    JobStatus status = finalStatus;
+    return status != null && status.progress().result() != null;
   }
 
   JobKey getKey() {

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -254,6 +255,89 @@ class ClusterSimulationTest {
 
     assertPublishedOnce("job");
     assertThat(workers.get(0).computedCount).isEqualTo(progressByJobId.get("job").batchCount());
+  }
+
+  private Optional<Coordinator> drawActiveCoordinator() {
+    return drawElement(
+        coordinators.keySet().stream()
+            .filter(
+                coordinator ->
+                    coordinators.get(coordinator).isResponsive() && coordinator.isActive())
+            .toList());
+  }
+
+  private SimulatedClient scheduleClient(String jobId, int index, Duration delay) {
+    String sql = network.random.nextInt(8) == 0 ? "SELECT 2" : "SELECT 1";
+    SimulatedClient client =
+        new SimulatedClient(
+            network,
+            table,
+            this::drawActiveCoordinator,
+            new JobSubmission(
+                    QueryRequest.of(jobId, TestTable.LOCATION, sql, Map.of()),
+                    network.random.nextInt(3) > 0,
+                    InjectedFaults.NONE)
+                .withRestart(network.random.nextBoolean())
+                .withSubmissionId("submission-" + index));
+    boolean isAbort = network.random.nextInt(12) == 0;
+    network.scheduleEvent(
+        delay,
+        () -> {
+          client.startClient(isAbort);
+          if (network.random.nextInt(8) == 0) {
+            drawActiveCoordinator()
+                .map(coordinators::get)
+                .ifPresent(SimulatedNetwork.Node::killProcess);
+          }
+        });
+    return client;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void givesEachSubmissionItsOwnOutcome(int seed) {
+    startCluster(seed, 1 + seed % 4);
+    Map<String, List<SimulatedClient>> clientsByJobId = new TreeMap<>();
+    for (String jobId : List.of("job-0", "job-1", "job-2", "job-3")) {
+      Duration start = network.drawDelay(20_000);
+      clientsByJobId.put(
+          jobId,
+          IntStream.range(0, 5)
+              .mapToObj(
+                  index ->
+                      scheduleClient(
+                          jobId, index, start.plus(network.drawDelay(100 << 2 * (index % 4)))))
+              .toList());
+    }
+    IntStream.range(0, 10)
+        .forEach(
+            index ->
+                network.scheduleEvent(
+                    network.drawDelay((int) FAULT_DURATION.toMillis()), this::injectFault));
+    network.runUntil(() -> false, FAULT_DURATION);
+    coordinators.values().forEach(node -> node.requestsUntilCrash = Long.MAX_VALUE);
+
+    assertThat(
+            network.runUntil(
+                () ->
+                    clientsByJobId.values().stream()
+                        .flatMap(List::stream)
+                        .allMatch(client -> client.outcome != null),
+                TERMINATION_TIMEOUT))
+        .isTrue();
+    network.runUntil(() -> false, Duration.ofSeconds(15));
+    clientsByJobId.forEach(
+        (jobId, clients) -> {
+          clients.forEach(client -> client.assertOutcome(clients));
+          clients.stream()
+              .filter(client -> client.outcome.result() != null)
+              .findFirst()
+              .ifPresent(
+                  client -> {
+                    progressByJobId.put(jobId, client.outcome);
+                    assertPublishedOnce(jobId);
+                  });
+        });
   }
 
   @Test

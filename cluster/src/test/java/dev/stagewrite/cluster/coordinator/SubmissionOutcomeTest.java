@@ -133,9 +133,9 @@ class SubmissionOutcomeTest {
     CompletableFuture<JobProgress> earlierClient = startClient(submission);
     waitUntilRunning(first, submission);
     addInputFile("second");
-    RequestGate planning = new RequestGate(Operation.PUT, "/plans/");
+    new RequestGate(Operation.PUT, "/plans/");
+    new RequestGate(Operation.PUT, "/lease").reached.join();
     CompletableFuture<JobProgress> client = startClient(submission.withRestart(true));
-    planning.reached.join();
     String oldPlanId = readPlanId();
 
     first.close();
@@ -175,9 +175,12 @@ class SubmissionOutcomeTest {
         new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(1))) {
       local.runJob(JobSubmission.of(request), progress -> {});
     }
-    new RequestGate(Operation.GET, "/_jobs/job/");
+    RequestGate opening =
+        new RequestGate(
+            Operation.GET, cluster.getTable("result").getLayout().getJobState("job").uri());
     CompletableFuture<JobProgress> client =
         startClient(JobSubmission.of(request.withSql("SELECT 2 AS id")));
+    opening.reached.join();
 
     first.close();
 
@@ -289,6 +292,12 @@ class SubmissionOutcomeTest {
     assertThat(coordinator.awaitProgress(submission.toKey()).phase())
         .isEqualTo(JobProgress.Phase.NOT_RUNNING);
     assertThat(coordinator.awaitSubmission(submission.toSubmissionKey()).phase())
+        .isEqualTo(JobProgress.Phase.FAILED);
+    coordinator.close();
+    Coordinator successor = cluster.startCoordinator();
+    waitUntil(successor::isActive);
+    // NOT_RUNNING would make the client publish the table again.
+    assertThat(successor.awaitSubmission(submission.toSubmissionKey()).phase())
         .isEqualTo(JobProgress.Phase.FAILED);
   }
 
