@@ -1,6 +1,7 @@
 """Retries and clears of a scheduler's task, against a real cluster."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import pytest
 
@@ -11,6 +12,7 @@ from stagewrite.scheduling import (
     is_idempotent,
     publish_generation,
     publish_once,
+    publish_task,
 )
 
 TASK_KEY = ("nightly", "load", "scheduled__2027-01-07T02:00:00+00:00")
@@ -33,7 +35,8 @@ def list_row_counts(client, table):
     [(publish_once, "append", [1]), (publish_generation, "overwrite", [1, 2])],
 )
 def test_clear_after_commit(client, table, publish_query, mode, expected_row_counts):
-    query, corrected_query = create_query(table, mode, 1), create_query(table, mode, 2)
+    query = create_query(table, mode, 1)
+    corrected_query = create_query(table, mode, expected_row_counts[-1])
     assert not publish_query(client, query, INITIAL).is_already_committed
     assert publish_query(client, query, INITIAL).is_already_committed
     publish_query(client, corrected_query, CLEARED)
@@ -87,11 +90,98 @@ def test_refuses_clear_that_reuses_generation(client, table):
         publish_generation(client, query, CLEARED)
 
 
+def create_csv_query(table, mode, file, charge):
+    file.write_text(f"charge\n{charge}\n")
+    return Query(
+        table=table,
+        mode=mode,
+        sql="SELECT charge FROM r",
+        inputs={"r": f"file://{file}"},
+    )
+
+
+def test_refuses_other_options_after_committed_append(client, table):
+    publish_once(client, create_query(table, "append", 1), INITIAL)
+    with pytest.raises(stagewrite.InvalidInputError, match="other options"):
+        publish_once(client, create_query(table, "append", 2), CLEARED)
+
+
+@pytest.mark.parametrize(("publish_query", "mode"), STRATEGIES)
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_continues_job_only_on_same_inputs(
+    cluster, client, table, publish_query, mode, is_changed
+):
+    def publish_rates(charge):
+        query = Query(table=f"{table}_rates", sql=f"SELECT {charge} AS charge")
+        client.run_job(query, f"rates-{charge}")
+
+    publish_rates(10)
+    query = Query(table=table, mode=mode, sql="FROM r", inputs={"r": f"{table}_rates"})
+    job_id = INITIAL.format_job_id(0 if mode == "append" else INITIAL.generation)
+    client.run_job(query, job_id, should_commit=False)
+    if is_changed:
+        publish_rates(200)
+
+    assert (publish_query(client, query, INITIAL).key.job_id != job_id) == is_changed
+    assert publish_query(client, query, INITIAL).is_already_committed
+    assert cluster.read_rows(table) == [[200 if is_changed else 10]]
+
+
+def test_republishes_overwrite_whose_input_changed(cluster, client, table, tmp_path):
+    for charge in (10, 200):
+        query = create_csv_query(table, "overwrite", tmp_path / "rates.csv", charge)
+        publish_generation(client, query, INITIAL)
+    assert cluster.read_rows(table) == [[200]]
+
+
+def test_refuses_append_that_may_be_retry_or_clear(client, table, tmp_path):
+    file = tmp_path / "rates.csv"
+    publish_generation(client, create_csv_query(table, "append", file, 10), INITIAL)
+    changed_query = create_csv_query(table, "append", file, 200)
+    with pytest.raises(stagewrite.InvalidInputError, match="retry or a clear"):
+        publish_generation(client, changed_query, INITIAL)
+
+
+def test_refuses_query_of_shifted_map_index(client, table):
+    queries = [create_query(table, "append", row_count) for row_count in (1, 2)]
+    for map_index, query in enumerate(queries):
+        publish_once(client, query, replace(INITIAL, map_index=map_index))
+    with pytest.raises(stagewrite.InvalidInputError, match="map_index=1"):
+        publish_once(client, queries[1], replace(INITIAL, map_index=2))
+    assert list_row_counts(client, table) == [1, 3]
+
+
+def test_does_not_repeat_query_of_own_table_under_other_name(cluster, client, tmp_path):
+    table = f"file://{tmp_path}/balances"
+    client.run_job(Query(table=table, sql="SELECT 100 AS balance"), "base")
+    query = Query(
+        table=table,
+        sql="SELECT balance + 10 AS balance FROM own",
+        inputs={"own": f"file://{tmp_path}//balances"},
+    )
+    for attempt in (INITIAL, INITIAL, CLEARED):
+        publish_task(client, query, attempt, None)
+    assert cluster.read_rows(table) == [[110]]
+
+
+def test_appends_again_after_drop(cluster, client, table):
+    query = create_query(table, "append", 1)
+    job_id = publish_once(client, query, INITIAL).key.job_id
+    client.get_profile(table, job_id)
+    cluster.run_command("drop", "--table", table, "--yes")
+
+    assert not publish_once(client, query, CLEARED).is_already_committed
+    assert list_row_counts(client, table) == [1]
+
+
 def test_job_id_is_stable_and_distinct():
     assert (
         INITIAL.format_job_id(0)
         == "nightly-load-scheduled-2027-01-07T02-00-00-00-00.eda4980a5be8c18a.0"
     )
+    assert replace(INITIAL, map_index=7).format_job_id(0) == replace(
+        INITIAL, task_key=[*TASK_KEY, "7"]
+    ).format_job_id(0)
     keys = [("a-b", "c"), ("a", "b-c"), ("夜",), ("日",), ("a" * 250,), ("a" * 251,)]
     job_ids = {TaskAttempt(key, 0, False).format_job_id(1000) for key in keys}
     assert len(job_ids) == len(keys)

@@ -75,6 +75,7 @@ class Transport:
         request: Mapping[str, object],
         response_type: type[_ResponseT],
         job_id: str | None = None,
+        processing_timeout_seconds: float = 0,
     ) -> _ResponseT:
         """Return the response. An outage leaves the outcome of `job_id` unknown."""
         body = json.dumps(request).encode()
@@ -91,7 +92,10 @@ class Transport:
                         "POST",
                         f"{endpoint}/api/v2/{operation}",
                         body=body,
-                        timeout=timeout_seconds,
+                        timeout=urllib3.Timeout(
+                            connect=timeout_seconds,
+                            read=timeout_seconds + processing_timeout_seconds,
+                        ),
                         redirect=False,
                     )
                 except urllib3.exceptions.HTTPError as error:

@@ -17,7 +17,8 @@ class StagewriteOperator(BaseOperator):
     """Publishes a query as one table version, and returns its `CommitResult` as a dict.
 
     A retry attaches to the job of the previous try, or reports its outcome. A cleared
-    task aborts that job if it is unfinished, and starts another on the current inputs.
+    task, and a retry whose inputs have changed, abort that job if it is unfinished, and
+    start another on the current inputs.
 
     The arguments from `table` to `checks` are those of `Query`.
 
@@ -71,17 +72,12 @@ class StagewriteOperator(BaseOperator):
     def execute(self, context: Context) -> dict[str, Any]:
         """Run the job. An error that is not retryable skips the remaining retries."""
         query = self._create_query()
-        should_republish = self.republish_on_clear
-        if should_republish is None:
-            should_republish = scheduling.is_idempotent(query)
-        publish_query = (
-            scheduling.publish_generation
-            if should_republish
-            else scheduling.publish_once
-        )
         try:
-            progress = publish_query(
-                self._create_client(), query, self._describe_attempt(context)
+            progress = scheduling.publish_task(
+                self._create_client(),
+                query,
+                self._describe_attempt(context),
+                self.republish_on_clear,
             )
         except StagewriteError as error:
             if error.is_retryable:
@@ -137,13 +133,12 @@ class StagewriteOperator(BaseOperator):
 
     def _describe_attempt(self, context: Context) -> scheduling.TaskAttempt:
         instance = context["ti"]
-        task_key = [instance.dag_id, instance.task_id, instance.run_id]
-        if instance.map_index is not None and instance.map_index >= 0:
-            task_key.append(str(instance.map_index))
+        is_mapped = instance.map_index is not None and instance.map_index >= 0
         # max_tries starts as retries. Only a clear changes it, to try_number + retries.
         cleared_try_number = instance.max_tries - (self.retries or 0)
         return scheduling.TaskAttempt(
-            task_key,
+            [instance.dag_id, instance.task_id, instance.run_id],
             generation=instance.max_tries,
             is_first_after_clear=0 < cleared_try_number == instance.try_number - 1,
+            map_index=instance.map_index if is_mapped else None,
         )

@@ -12,9 +12,17 @@ from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
 from stagewrite.errors import StagewriteError, create_error
 from stagewrite.query import Query
-from stagewrite.responses import JobProfile, JobProgress, TableHistory, TableVersion
+from stagewrite.responses import (
+    JobComparison,
+    JobProfile,
+    JobProgress,
+    QueryExplanation,
+    TableHistory,
+    TableVersion,
+)
 
 _LOGGER = logging.getLogger("stagewrite")
+_PLANNING_TIMEOUT_SECONDS = 1800
 
 _Submission = Mapping[str, Any]
 
@@ -146,6 +154,24 @@ class Client:
         """Return a table's retained versions, newest first; none if it is missing."""
         request = {"table": table}
         return self._transport.call_operation("history", request, TableHistory).versions
+
+    def compare_job(self, query: Query, job_id: str) -> JobComparison:
+        """Compare `query` and its current inputs with the stored job `job_id`."""
+        return self._transport.call_operation(
+            "compare",
+            query.to_submission(job_id)["query"],
+            JobComparison,
+            processing_timeout_seconds=_PLANNING_TIMEOUT_SECONDS,
+        )
+
+    def reads_own_table(self, query: Query) -> bool:
+        """Plan `query`, and return whether an input is its table, under any name."""
+        return self._transport.call_operation(
+            "explain",
+            query.to_submission("explanation")["query"],
+            QueryExplanation,
+            processing_timeout_seconds=_PLANNING_TIMEOUT_SECONDS,
+        ).reads_table
 
     def _poll_job(
         self, table: str, job_id: str, submission: _Submission | None

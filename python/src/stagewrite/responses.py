@@ -82,6 +82,20 @@ class JobProgress(_Response):
         return self.phase not in ("PLANNING", "RUNNING", "COMMITTING")
 
 
+class JobComparison(_Response):
+    """How a query compares with a stored job. `status` is None if there is none."""
+
+    status: Literal["OPEN", "COMMITTING", "COMMITTED", "ABORTED"] | None = None
+    has_same_options: bool
+    has_same_inputs: bool
+
+
+class QueryExplanation(_Response):
+    """The part of a query's plan that decides whether it can be published twice."""
+
+    reads_table: bool = False
+
+
 class BatchProfile(_Response):
     """The attempt that staged a batch, or one that is still running."""
 

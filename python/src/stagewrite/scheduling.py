@@ -1,16 +1,20 @@
-"""Maps the tries of a scheduler's task to job ids. It does not depend on Airflow."""
+"""Maps the tries of a scheduler's task to job ids. It does not depend on Airflow.
+
+A scheduler does not reveal every clear. So a try continues or reports an earlier job
+only after comparing it with the query and the current inputs.
+"""
 
 import hashlib
 import itertools
 import json
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
 
 from stagewrite.client import Client
-from stagewrite.errors import AuthenticationError, InvalidInputError, JobAbortedError
+from stagewrite.errors import AuthenticationError, InvalidInputError
 from stagewrite.query import Query
-from stagewrite.responses import JobProgress
+from stagewrite.responses import JobComparison, JobProgress
 
 
 @dataclass(frozen=True)
@@ -21,24 +25,36 @@ class TaskAttempt:
         task_key: Identifies the task and its run. It is the same for all tries.
         generation: The same for automatic retries, and higher after each clear.
         is_first_after_clear: Whether a clear, and not a retry, started this try.
+            False is no proof of a retry.
+        map_index: The index of a mapped task, which extends `task_key`.
     """
 
     task_key: Sequence[str]
     generation: int
     is_first_after_clear: bool
+    map_index: int | None = None
 
     def format_job_id(self, index: int) -> str:
         """Return the id of the task's job with this `index`.
 
         The format must never change, or a cleared append would be published again.
         """
-        digest = hashlib.sha256(json.dumps(list(self.task_key)).encode()).hexdigest()
-        words = re.findall("[A-Za-z0-9]+", " ".join(self.task_key)) or ["task"]
+        key = list(self.task_key)
+        if self.map_index is not None:
+            key.append(str(self.map_index))
+        digest = hashlib.sha256(json.dumps(key).encode()).hexdigest()
+        words = re.findall("[A-Za-z0-9]+", " ".join(key)) or ["task"]
         return f"{'-'.join(words)[:96]}.{digest[:16]}.{index}"
+
+    def generate_job_ids(self, generation: int) -> Iterator[str]:
+        """Yield the ids of a generation's jobs, each of which replaces the previous."""
+        first_id = self.format_job_id(generation)
+        yield first_id
+        yield from (f"{first_id}.{number}" for number in itertools.count(1))
 
 
 def is_idempotent(query: Query) -> bool:
-    """Return whether publishing `query` twice gives the same rows as once."""
+    """Return False if the text of `query` shows that it must not be published twice."""
     reads_own_table = any(
         f"{location}/".startswith(f"{query.table.rstrip('/')}/")
         for locations in query.list_input_locations().values()
@@ -47,17 +63,35 @@ def is_idempotent(query: Query) -> bool:
     return query.mode != "append" and not reads_own_table
 
 
+def publish_task(
+    client: Client, query: Query, attempt: TaskAttempt, should_republish: bool | None
+) -> JobProgress:
+    """Publish `query`. By default, a clear repeats only an idempotent query."""
+    if should_republish is None:
+        # Only the cluster recognizes the table under another name.
+        should_republish = is_idempotent(query) and not (
+            query.inputs
+            and _list_jobs(client, query.table, attempt)
+            and client.reads_own_table(query)
+        )
+    publish_query = publish_generation if should_republish else publish_once
+    return publish_query(client, query, attempt)
+
+
 def publish_generation(
     client: Client, query: Query, attempt: TaskAttempt
 ) -> JobProgress:
-    """Publish `query` once for each generation.
+    """Publish `query` once for each generation, and again if its inputs have changed.
 
     Unfinished jobs of earlier generations are aborted first, so that none of them
     can publish outdated rows afterwards.
     """
-    for index in range(attempt.generation):
-        _abort_existing_job(client, query.table, attempt.format_job_id(index))
-    job_id = attempt.format_job_id(attempt.generation)
+    for generation in range(attempt.generation):
+        for job_id in attempt.generate_job_ids(generation):
+            if _abort_existing_job(client, query.table, job_id) is None:
+                break
+    job_ids = attempt.generate_job_ids(attempt.generation)
+    job_id = next(job_ids)
     if (
         attempt.is_first_after_clear
         and _abort_existing_job(client, query.table, job_id) is not None
@@ -66,6 +100,25 @@ def publish_generation(
             f"Job {job_id!r} belongs to a try before the clear, because the task's "
             "retries were reduced. Clear the task again"
         )
+    for next_id in job_ids:
+        comparison = _compare_planned_job(client, query, job_id)
+        if comparison.status is None:
+            break
+        if _compare_planned_job(client, query, next_id).status is None:
+            if comparison.has_same_inputs or comparison.status == "ABORTED":
+                break
+            outcome = client.abort_job(query.table, job_id)
+            if outcome.phase == "ROLLED_BACK":
+                return outcome
+            if outcome.result is not None and (
+                query.mode == "append" or client.reads_own_table(query)
+            ):
+                raise InvalidInputError(
+                    f"Job {job_id!r} published version {outcome.result.version} with "
+                    "other options or inputs, and this try may be a retry or a clear. "
+                    "To publish again, clear the task; otherwise mark it as successful"
+                )
+        job_id = next_id
     return client.run_job(query, job_id, show_progress=False)
 
 
@@ -75,17 +128,88 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
     A job index is used only after the job of every lower index was aborted or rolled
     back. That is read from the table, so concurrent tries cannot publish twice.
     """
+    stored_ids = _list_jobs(client, query.table, attempt)
     for job_id in map(attempt.format_job_id, itertools.count()):
-        progress = client.get_progress(query.table, job_id)
-        # An abort leaves a committed job as it is, and reports a later rollback.
-        if attempt.is_first_after_clear or progress.result is not None:
-            progress = _abort_existing_job(client, query.table, job_id) or progress
-        if progress.phase == "COMMITTED":
-            return progress.model_copy(update={"is_already_committed": True})
-        is_aborted = progress.failure and progress.failure.code == JobAbortedError.code
-        if not is_aborted and progress.phase != "ROLLED_BACK":
+        comparison = _compare_planned_job(client, query, job_id)
+        if comparison.status is None or (
+            comparison.status == "OPEN"
+            and comparison.has_same_inputs
+            and not attempt.is_first_after_clear
+        ):
             break
+        # An abort leaves a committed job as it is, and reports a later rollback.
+        if client.abort_job(query.table, job_id).phase == "COMMITTED":
+            return _report_commit(client, query, job_id)
+    # publish_generation, which skips indexes, may have run this task before.
+    for other_id in stored_ids:
+        if (
+            other_id != job_id
+            and client.abort_job(query.table, other_id).phase == "COMMITTED"
+        ):
+            return _report_commit(client, query, other_id)
+    _check_other_map_indexes(client, query, attempt)
     return client.run_job(query, job_id, show_progress=False)
+
+
+def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
+    """Return the outcome of a committed job, which must have the options of `query`."""
+    try:
+        return client.run_job(query, job_id, show_progress=False)
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"An earlier try published job {job_id!r}, and this try cannot repeat it: "
+            f"{error}. To publish this query, roll that version back and clear the task"
+        ) from error
+
+
+def _check_other_map_indexes(
+    client: Client, query: Query, attempt: TaskAttempt
+) -> None:
+    """Refuse a query that another index has run, before a clear shifted the indexes."""
+    if attempt.map_index is None:
+        return
+    for map_index in itertools.count():
+        if map_index == attempt.map_index:
+            continue
+        other_attempt = replace(attempt, map_index=map_index)
+        for index in itertools.count():
+            job_id = other_attempt.format_job_id(index)
+            comparison = client.compare_job(query, job_id)
+            if comparison.status is None:
+                break
+            if (
+                comparison.has_same_options
+                and comparison.status != "ABORTED"
+                and client.get_progress(query.table, job_id).phase != "ROLLED_BACK"
+            ):
+                raise InvalidInputError(
+                    f"Job {job_id!r} of map_index={map_index} has the same query as "
+                    f"map_index={attempt.map_index}, so its rows would count twice. "
+                    "If that is intended, set republish_on_clear=True"
+                )
+        if index == 0 and map_index > attempt.map_index:
+            return
+
+
+def _list_jobs(client: Client, table: str, attempt: TaskAttempt) -> list[str]:
+    """Return the ids of the stored jobs of every generation up to that of `attempt`."""
+    # No job has these options, so the comparison lists no input.
+    probe = Query(table=table)
+    return [
+        job_id
+        for generation in range(attempt.generation + 1)
+        for job_id in itertools.takewhile(
+            lambda job_id: client.compare_job(probe, job_id).status is not None,
+            attempt.generate_job_ids(generation),
+        )
+    ]
+
+
+def _compare_planned_job(client: Client, query: Query, job_id: str) -> JobComparison:
+    """Compare `query` with a job, once the inputs that it has pinned are stored."""
+    while client.get_progress(query.table, job_id).phase == "PLANNING":
+        pass
+    return client.compare_job(query, job_id)
 
 
 def _abort_existing_job(client: Client, table: str, job_id: str) -> JobProgress | None:

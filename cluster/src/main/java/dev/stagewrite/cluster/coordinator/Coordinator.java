@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProfile;
@@ -156,6 +157,11 @@ public final class Coordinator
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callManager(current -> current.explainQuery(request));
+  }
+
+  /** Compares a request with the stored job that has its id. */
+  public JobComparison compareJob(QueryRequest request) {
+    return callManager(current -> backend.compareJob(request));
   }
 
   /** Returns the profile of a running or stopped job. */

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
@@ -51,6 +52,9 @@ interface JobBackend extends AutoCloseable {
   QueryJobOpener.Result openJob(JobSubmission submission, int slotCount);
 
   QueryExplanation explainQuery(QueryRequest request, int slotCount);
+
+  /** Compares a request with the stored job that has its id. */
+  JobComparison compareJob(QueryRequest request);
 
   default StageGraph loadGraph(Job job) {
     return VerificationBatch.isVerification(job)

@@ -25,6 +25,7 @@ final class PlanningProcess {
   @JsonSubTypes({
     @JsonSubTypes.Type(Open.class),
     @JsonSubTypes.Type(Explain.class),
+    @JsonSubTypes.Type(Compare.class),
     @JsonSubTypes.Type(RunLocally.class),
     @JsonSubTypes.Type(ReadStagedRows.class)
   })
@@ -60,6 +61,13 @@ final class PlanningProcess {
     @Override
     public Object callBackend(QueryBackend backend, Environment environment) {
       return backend.explainQuery(query, slotCount);
+    }
+  }
+
+  record Compare(QueryRequest query) implements Request {
+    @Override
+    public Object callBackend(QueryBackend backend, Environment environment) {
+      return backend.compareJob(query);
     }
   }
 

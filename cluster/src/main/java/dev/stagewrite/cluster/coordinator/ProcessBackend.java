@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
@@ -65,6 +66,11 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
   @Override
   public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
     return sendRequest(new PlanningProcess.Explain(request, slotCount), QueryExplanation.class);
+  }
+
+  @Override
+  public JobComparison compareJob(QueryRequest request) {
+    return sendRequest(new PlanningProcess.Compare(request), JobComparison.class);
   }
 
   @Override

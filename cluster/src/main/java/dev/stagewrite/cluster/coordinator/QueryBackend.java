@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
@@ -44,6 +45,11 @@ final class QueryBackend implements JobBackend {
   @Override
   public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
     return new QueryPlanner(environment, slotCount, planningEngines).explainQuery(request);
+  }
+
+  @Override
+  public JobComparison compareJob(QueryRequest request) {
+    return JobComparator.compareJob(environment, request);
   }
 
   @Override

@@ -74,6 +74,10 @@ public final class CoordinatorServer implements AutoCloseable {
         CoordinatorClient.EXPLAIN_TIMEOUT,
         body -> coordinator.explainQuery(RequestDecoder.decodeQuery(body)));
     addOperation(
+        "compare",
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        body -> coordinator.compareJob(RequestDecoder.decodeQuery(body)));
+    addOperation(
         "abort",
         FORWARDED_STORE_TIMEOUT,
         body -> coordinator.abortJob(RequestDecoder.decodeKey(body)));

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
@@ -225,6 +226,11 @@ final class SimulatedBackend implements JobBackend {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public JobComparison compareJob(QueryRequest request) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,5 +1,8 @@
 package dev.stagewrite.query.planner;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.query.plan.InputReport;
@@ -17,6 +20,7 @@ import java.util.TreeMap;
  * @param batchCount the batches that are known before the job runs
  * @param mapBatchCount those of them that feed an exchange
  * @param schema the output columns, with their Iceberg types
+ * @param readsTable whether an input is the table that the job writes, under any name
  */
 public record QueryExplanation(
     int batchCount,
@@ -25,7 +29,9 @@ public record QueryExplanation(
     List<InputReport.InputSummary> inputs,
     List<OutputColumn> schema,
     Map<String, Set<String>> columnsRead,
-    List<String> warnings) {
+    List<String> warnings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean readsTable) {
 
   /** Describes a job that {@link QueryPlanner} has defined. */
   public static QueryExplanation of(JobDefinition definition) {
@@ -54,7 +60,8 @@ public record QueryExplanation(
             .map(field -> new OutputColumn(field.name(), field.type().toString()))
             .toList(),
         columnsRead,
-        plan.report().warnings());
+        plan.report().warnings(),
+        definition.readsTable());
   }
 
   /** A column of the result, with its Iceberg type. */
