@@ -8,7 +8,7 @@ dropped, and the same job id committed again.
 **Fix.** After each listing with garbage it confirms that the job has the same plan and outcome, and that the head descends from
 the examined one. It also aborts only the plan that it found abandoned.
 
-**Test.** `ReplacedTableTest` replaces the table at every request. `model/drop.pml` finds the loss without the new read.
+**Test.** `ReplacedTableTest` replaces the table at every request. Without the new read, `model/drop.pml` finds the loss, and `DropSimulationTest` fails in 23 of 60 seeds.
 
 **Cost.** Two GETs for each page with garbage. **Not covered.** A DELETE that is itself delayed across a drop and a restoring
 `copy` names files that exist again; S3 has no condition that tells them apart.

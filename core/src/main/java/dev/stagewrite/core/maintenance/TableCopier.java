@@ -56,7 +56,8 @@ import org.jspecify.annotations.Nullable;
  * what the target lacks. The source may itself have been moved by other means.
  */
 public final class TableCopier {
-  private static final int BUFFERED_MEBIBYTE_LIMIT = 512;
+  private static final int BUFFERED_MEBIBYTE_LIMIT =
+      (int) Math.min(512, (Runtime.getRuntime().maxMemory() >> 20) / 4);
   private static final int READ_SIZE_BYTES = 64 << 20;
   private static final int MANIFEST_CONCURRENCY = 8;
 
@@ -109,8 +110,12 @@ public final class TableCopier {
     EvidenceValidator validator = new EvidenceValidator(source, Optional.of(head));
     head = copySnapshots(head, targetStates, validator);
     new PrefixLister(source).awaitFreshListings();
-    List<String> skippedJobs = copyJobs(head, targetStates, validator);
-    copyMissingObjects(TableLayout::getExpiredStatesPrefix, name -> true);
+    Map<String, JobState> states = new JobInspector(source).listStates();
+    validator.validateTable();
+    List<String> skippedJobs = copyPlans(head, states);
+    StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
+    stateCopier.prepareUpdate();
+
     Location metadataFile = target.getLayout().getMetadataFile(head.pointerValue());
     byte[] metadata =
         MetadataEditor.encodeCopy(
@@ -126,11 +131,13 @@ public final class TableCopier {
               new PointerUpdate(
                   previous == null ? null : previous.pointerEtag(), head.pointerValue()))
           && !target.loadHead().pointerValue().equals(head.pointerValue())) {
+        deleteObject(metadataFile);
         throw StagewriteException.of(
             ErrorCode.CONFLICT, "Table %s changed during the copy", target.getLocation());
       }
     }
     target.createPointerRecord(head.pointerValue());
+    stateCopier.writeCommittedStates();
     long number = head.getNumber();
     copyMissingObjects(
         TableLayout::getPointerRecordPrefix,
@@ -193,12 +200,16 @@ public final class TableCopier {
       JobState state = sourceStates.get(jobId);
       if (head.hasPublished(jobId) || (state != null && state.result() != null)) {
         targetStates.remove(jobId);
-        for (ObjectStore.DeleteFailure failure :
-            target.getStore().deleteObjects(List.of(target.getLayout().getJobState(jobId)))) {
-          throw StagewriteException.of(
-              ErrorCode.FAILURE, "Cannot delete %s: %s", failure.location(), failure.reason());
-        }
+        deleteObject(target.getLayout().getJobState(jobId));
       }
+    }
+  }
+
+  private void deleteObject(Location location) {
+    List<ObjectStore.DeleteFailure> failures = target.getStore().deleteObjects(List.of(location));
+    if (!failures.isEmpty()) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE, "Cannot delete %s: %s", location, failures.get(0).reason());
     }
   }
 
@@ -232,7 +243,8 @@ public final class TableCopier {
   }
 
   /**
-   * An existing list or manifest proves nothing about its files, which the target may have lost.
+   * An existing list or manifest proves nothing: the target may have lost its files, or another
+   * tool may have copied it.
    */
   private void copySnapshot(TableHead head, Snapshot snapshot) {
     byte[] content =
@@ -249,20 +261,20 @@ public final class TableCopier {
                     manifest.location().uri(),
                     copyManifest(manifest, head.getSpec(snapshot, manifest.specId()))));
     Location copy = resolveFile(target, snapshot.manifestListLocation());
-    List<Long> sizes =
+    List<String> expectedEntries =
         manifests.stream()
-            .map(
-                manifest ->
-                    requireNonNull(manifestCopies.get(manifest.location().uri())).sizeBytes())
+            .map(manifest -> requireNonNull(manifestCopies.get(manifest.location().uri())))
+            .map(manifest -> manifest.sizeBytes() + " " + manifest.location())
             .toList();
     if (findIntactCopy(copy)
         .filter(
             list ->
                 SnapshotFiles.decodeManifestList(snapshot, list).stream()
-                    .map(ManifestDescriptor::sizeBytes)
+                    .map(manifest -> manifest.sizeBytes() + " " + manifest.location())
                     .toList()
-                    .equals(sizes))
+                    .equals(expectedEntries))
         .isEmpty()) {
+
       target.writeFile(
           copy,
           AvroRewriter.relocateManifestList(
@@ -300,7 +312,12 @@ public final class TableCopier {
         });
     parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
     Location copy = resolveFile(target, original.uri());
-    Optional<byte[]> existing = findIntactCopy(copy);
+    Optional<byte[]> existing =
+        findIntactCopy(copy)
+            .filter(
+                bytes ->
+                    AvroRewriter.listFilePaths(bytes).stream()
+                        .allMatch(uri -> resolveFile(target, uri).uri().equals(uri)));
     if (existing.isPresent()) {
       return new ObjectInfo(copy, existing.get().length, "");
     }
@@ -357,12 +374,11 @@ public final class TableCopier {
   }
 
   /**
-   * Copies the state of each ended job and the plan of each retained one; returns the other jobs.
+   * Copies the plan of each retained job. Removes from {@code states}, and returns, the jobs that
+   * had not ended in {@code head}.
    */
-  private List<String> copyJobs(
-      TableHead head, Map<String, JobState> targetStates, EvidenceValidator validator) {
-    Map<String, JobState> states = new JobInspector(source).listStates();
-    validator.validateTable();
+  private List<String> copyPlans(TableHead head, Map<String, JobState> states) {
+
     parallelism.forEach(
         head.metadata().snapshots(),
         snapshot -> {
@@ -386,14 +402,7 @@ public final class TableCopier {
             .map(Map.Entry::getKey)
             .toList();
     skippedJobs.forEach(states::remove);
-    parallelism.forEach(
-        states.entrySet().stream()
-            .filter(job -> !job.getValue().equals(targetStates.get(job.getKey())))
-            .toList(),
-        job ->
-            target.writeFile(
-                target.getLayout().getJobState(job.getKey()),
-                JobState.FORMAT.encodeRecord(job.getValue())));
+
     return skippedJobs;
   }
 
@@ -413,7 +422,7 @@ public final class TableCopier {
                     object -> target.writeFile(targetPrefix.resolve(name), object.content())));
   }
 
-  private static Set<String> listNames(Table table, Location prefix) {
+  static Set<String> listNames(Table table, Location prefix) {
     Set<String> names = new TreeSet<>();
     table
         .getStore()

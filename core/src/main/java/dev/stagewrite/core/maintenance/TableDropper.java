@@ -15,12 +15,18 @@ import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +80,7 @@ public final class TableDropper {
   /** Ends the table's jobs and deletes it. A location without a table is invalid input. */
   public DropReport dropTable(boolean isDryRun) {
     checkTable();
+    checkLinks();
     Deleter deleter = new Deleter(store, isDryRun);
     Set<Location> unknownLocations = new ConcurrentSkipListSet<>();
     if (isDryRun) {
@@ -109,6 +116,26 @@ public final class TableDropper {
       if (listJobIds().isEmpty()) {
         throw StagewriteException.ofInvalidInput("No Stagewrite table at %s", table.getLocation());
       }
+    }
+  }
+
+  /** Another tool copies a symbolic link as a link, which then leads to the original's files. */
+  private void checkLinks() {
+    Location recorded =
+        table.getLocation().isLocal() ? table.findRecordedLocation().orElse(null) : null;
+    if (recorded == null || layout.isRoot(recorded)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(layout.root().toPath().toRealPath())) {
+      Optional<Path> link =
+          paths.filter(path -> Files.isSymbolicLink(path) && Files.isDirectory(path)).findFirst();
+      if (link.isPresent()) {
+        throw StagewriteException.ofInvalidInput(
+            "Table %s was copied or moved from %s, and its symbolic link %s may lead to the files of that table. Remove the link, and run drop again",
+            table.getLocation(), recorded, link.get());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -5,6 +5,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,19 @@ public final class AvroRewriter {
           GenericRecord file = (GenericRecord) entry.get("data_file");
           file.put("file_path", relocateFile.apply(file.get("file_path").toString()));
         });
+  }
+
+  /** Returns the paths that {@link #relocateManifest} would replace. */
+  public static List<String> listFilePaths(byte[] content) {
+    List<String> paths = new ArrayList<>();
+    try (DataFileStream<GenericRecord> reader =
+        new DataFileStream<>(new ByteArrayInputStream(content), new GenericDatumReader<>())) {
+      reader.forEach(
+          entry -> paths.add(((GenericRecord) entry.get("data_file")).get("file_path").toString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return paths;
   }
 
   /** Returns a manifest list in which each manifest is replaced by its copy. */

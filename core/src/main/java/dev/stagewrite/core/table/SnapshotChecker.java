@@ -12,11 +12,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.Snapshot;
 
 /** Checks that the files of snapshots exist with their sizes. Not thread-safe. */
 public final class SnapshotChecker {
+  private static final int MANIFEST_CONCURRENCY = 32;
+
   private final Table table;
   private final ObjectStore store;
   private final Set<Location> completeManifests = new HashSet<>();
@@ -47,6 +51,36 @@ public final class SnapshotChecker {
       }
       return Optional.of(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Returns a manifest or data file of {@code snapshot} that lies outside a table without a
+   * catalog.
+   */
+  public Optional<String> findForeignFile(Snapshot snapshot) {
+    if (table.isInCatalog()) {
+      return Optional.empty();
+    }
+    Map<String, String> fileOfRoot = new ConcurrentSkipListMap<>();
+    Consumer<String> addFile =
+        uri ->
+            fileOfRoot.putIfAbsent(
+                uri.substring(0, uri.length() - TableLayout.getRelativePath(uri).length()), uri);
+    table
+        .getEnvironment()
+        .parallelism()
+        .limitTo(MANIFEST_CONCURRENCY)
+        .forEach(
+            SnapshotFiles.readManifestList(store, snapshot),
+            manifest -> {
+              addFile.accept(manifest.location().uri());
+              SnapshotFiles.forEachLiveLocation(
+                  manifest, store.readObject(manifest.location()), addFile);
+            });
+    return fileOfRoot.entrySet().stream()
+        .filter(root -> !table.getLayout().isRoot(Location.parse(root.getKey())))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   private void checkDataFiles(ManifestDescriptor manifest) {

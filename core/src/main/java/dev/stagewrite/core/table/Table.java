@@ -112,29 +112,26 @@ public final class Table {
 
   private synchronized TableLayout getRecordedLayout() {
     if (recordedLayout == null) {
-      recordedLayout = readRecordedLayout();
+      recordedLayout =
+          findRecordedLocation().filter(layout::isRoot).map(TableLayout::new).orElse(layout);
     }
     return recordedLayout;
   }
 
-  private TableLayout readRecordedLayout() {
+  /** Returns the location in the current metadata, or empty if that is missing or damaged. */
+  public Optional<Location> findRecordedLocation() {
     try {
       return followPointer(
-              (pointerObject, file) ->
-                  getStore()
-                      .getObject(file)
-                      .map(
-                          object ->
-                              Location.parse(parseMetadata(file, object.content()).location())))
-          .filter(layout::isRoot)
-          .map(TableLayout::new)
-          .orElse(layout);
+          (pointerObject, file) ->
+              getStore()
+                  .getObject(file)
+                  .map(object -> Location.parse(parseMetadata(file, object.content()).location())));
     } catch (StagewriteException e) {
       if (e.getCode() != ErrorCode.CORRUPT_DATA && e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
       // A damaged table accepts no commit, and repair and drop need its keys.
-      return layout;
+      return Optional.empty();
     }
   }
 

@@ -243,6 +243,22 @@ class RestoreTest {
         .isEqualTo(JobState.Status.COMMITTED);
   }
 
+  @Test
+  void dropOfCopyDoesNotFollowSymbolicLink(@TempDir Path directory) throws IOException {
+    Environment environment = Environment.fromVariables(Map.of());
+    Path original = directory.resolve("invoices");
+    appendRow(Table.at(environment, Location.of(original)), "first");
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    Files.move(original.resolve("metadata"), copy.resolve("metadata"));
+    Files.createSymbolicLink(copy.resolve("data"), original.resolve("data"));
+
+    assertFailure(
+        () -> new TableDropper(Table.at(environment, Location.of(copy))).dropTable(false),
+        ErrorCode.INVALID_INPUT,
+        "symbolic link");
+    assertThat(original.resolve("data/first")).isNotEmptyDirectory();
+  }
+
   private static void appendRow(Table table, String jobId) {
     new JobOpener(table)
         .openJob(

@@ -18,6 +18,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.testing.TestTable;
@@ -185,15 +186,8 @@ class TableCopierTest {
               JobState.FORMAT.encodeRecord(
                   fixture.stageJob("second", APPEND, "b").getLoadedState().toAborted("test")));
       new Committer(Job.load(fixture.table, "second")).commitJob();
-      Runnable collectTarget =
-          () -> {
-            try {
-              new GarbageCollector(openBackup()).collectTable(false);
-            } catch (StagewriteException e) {
-              // The states of a copy precede its pointer.
-              assertThat(e.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA);
-            }
-          };
+      Runnable collectTarget = () -> new GarbageCollector(openBackup()).collectTable(false);
+
       Table target = fixture.openHandle(TestTable.runAtStep(step, wasReached, collectTarget));
 
       TableCopier.copyTable(fixture.table, Table.at(target.getEnvironment(), BACKUP));
@@ -210,6 +204,75 @@ class TableCopierTest {
     fixture.openJob(TableLayout.INSPECTION_JOB_PREFIX + "1", APPEND, 1);
 
     assertThat(TableCopier.copyTable(openBackup(), fixture.table).version()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedOrRefusedCopyCommitsNoJobInTarget(boolean isInterrupted) {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      TableCopier.copyTable(fixture.table, openBackup());
+      fixture.commitJob("expired", APPEND, "b");
+      fixture.commitJob("retained", APPEND, "c");
+      new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+      Runnable fault =
+          () -> {
+            if (isInterrupted) {
+              throw TestTable.createOutage();
+            }
+            new VersionManager(openBackup()).createTag("own", null, false);
+          };
+      Table target = fixture.openHandle(TestTable.runAtStep(step, wasReached, fault));
+      try {
+        TableCopier.copyTable(fixture.table, Table.at(target.getEnvironment(), BACKUP));
+      } catch (StagewriteException e) {
+        assertThat(wasReached).isTrue();
+      }
+
+      boolean isCopied = openBackup().loadHead().hasPublished("retained");
+      new GarbageCollector(openBackup()).collectTable(false);
+      assertThat(new TableRepairer(openBackup()).restorePointer(false).version())
+          .isEqualTo(isCopied ? 3 : 1);
+      if (isCopied) {
+        assertThat(fixture.store.getObjects())
+            .containsKey(openBackup().getLayout().getExpiredState("expired"));
+      } else {
+        assertThat(new JobInspector(openBackup()).listStates()).containsOnlyKeys("first");
+      }
+    }
+  }
+
+  @Test
+  void replacesManifestsThatAnotherToolCopied() {
+    fixture.commitJob("first", APPEND, "a");
+    for (String path : fixture.listPaths("metadata/first/")) {
+      fixture.table.writeFile(
+          BACKUP.resolve(path), fixture.store.readObject(TestTable.LOCATION.resolve(path)));
+    }
+
+    TableCopier.copyTable(fixture.table, openBackup());
+
+    deleteObjects(TestTable.LOCATION);
+    assertThat(
+            new SnapshotChecker(openBackup()).findDamage(openBackup().loadHead().getSnapshot(null)))
+        .isEmpty();
+  }
+
+  @Test
+  void findsManifestListThatWasTakenFromCopy() {
+    fixture.commitJob("first", APPEND, "a");
+    String path = fixture.listPaths("metadata/first/snap-").get(0);
+    TableCopier.copyTable(fixture.table, openBackup());
+    SnapshotChecker checker = new SnapshotChecker(fixture.table);
+    assertThat(checker.findForeignFile(fixture.table.loadHead().getSnapshot(null))).isEmpty();
+
+    fixture.table.writeFile(
+        TestTable.LOCATION.resolve(path), fixture.store.readObject(BACKUP.resolve(path)));
+
+    assertThat(checker.findForeignFile(fixture.table.loadHead().getSnapshot(null)).orElseThrow())
+        .startsWith(BACKUP.uri());
   }
 
   private Table openBackup() {

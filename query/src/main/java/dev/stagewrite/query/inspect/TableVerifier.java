@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.Inspection;
@@ -86,6 +87,17 @@ public final class TableVerifier {
         new ManifestVerifier(new InspectedVersion(environment, location, inspection));
     List<Slice> slices =
         verifier.listSlices(Runtime.getRuntime().availableProcessors(), problems::add);
+    if (problems.isEmpty()) {
+      ManifestVerifier.readMetadata(
+              () -> new SnapshotChecker(table).findForeignFile(snapshot), problems::add)
+          .flatMap(file -> file)
+          .ifPresent(
+              file ->
+                  problems.add(
+                      "File "
+                          + file
+                          + " lies outside the table; a manifest or manifest list was taken from a copy"));
+    }
     long sizeBytes = slices.stream().mapToLong(Slice::sizeBytes).sum();
     QueryRequest request = inspection.toRequest(table, "");
     VerificationSummary summary =
