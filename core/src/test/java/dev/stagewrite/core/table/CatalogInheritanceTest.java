@@ -33,6 +33,9 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -214,6 +217,32 @@ class CatalogInheritanceTest {
         };
 
     assertFailure(new Committer(job)::commitJob, ErrorCode.CONFLICT, "spec id 1");
+  }
+
+  @Test
+  void newSchemaUpdatesNameMappingAndColumnProperties() {
+    catalog.backend.createTable(
+        INVOICES,
+        TestTable.SCHEMA,
+        PartitionSpec.unpartitioned(),
+        Map.of(
+            "schema.name-mapping.default",
+            NameMappingParser.toJson(MappingUtil.create(TestTable.SCHEMA)),
+            "write.metadata.metrics.column.region",
+            "full"));
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(1, "amount", Types.StringType.get()),
+            Types.NestedField.optional(2, "fee", Types.IntegerType.get()));
+
+    new Committer(fixture.openJob("job", WriteMode.OVERWRITE, schema, 0)).commitJob();
+
+    Map<String, String> properties = fixture.table.loadHead().metadata().properties();
+    NameMapping mapping = NameMappingParser.fromJson(properties.get("schema.name-mapping.default"));
+    assertThat(List.of("region", "amount", "fee"))
+        .map(name -> mapping.asMappedFields().id(name))
+        .containsExactly(1, 3, 4);
+    assertThat(properties).doesNotContainKey("write.metadata.metrics.column.region");
   }
 
   private List<String> listManifestPaths() {
