@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
@@ -207,7 +208,7 @@ public final class CsvSource implements InputSource {
   }
 
   @Override
-  public boolean isTable(Location table) {
+  public boolean isTable(TableIdentity table) {
     return false;
   }
 

@@ -90,18 +90,17 @@ public final class IcebergSource implements InputSource {
       Location location,
       TableMetadata metadata,
       @Nullable Snapshot snapshot) {
-    this(environment, name, location, metadata, snapshot, getSchema(metadata, snapshot), true);
+    this(environment, name, location, metadata, snapshot, getSchema(metadata, snapshot));
   }
 
-  /** Opens a snapshot with {@code schema}. Unless {@code keepsNanoseconds}, they are truncated. */
+  /** Opens a snapshot with {@code schema}. */
   IcebergSource(
       Environment environment,
       String name,
       Location location,
       TableMetadata metadata,
       @Nullable Snapshot snapshot,
-      Schema schema,
-      boolean keepsNanoseconds) {
+      Schema schema) {
     this.environment = environment;
     this.name = name;
     this.location = location;
@@ -113,14 +112,7 @@ public final class IcebergSource implements InputSource {
     }
     this.schema = schema;
     integerBounds = new IntegerBounds(schema.columns());
-    columns =
-        IcebergTypes.toColumns(schema).stream()
-            .map(
-                column ->
-                    keepsNanoseconds
-                        ? column
-                        : new Column(column.name(), SqlTypes.removeNanoseconds(column.type())))
-            .toList();
+    columns = IcebergTypes.toColumns(schema);
     if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
         < columns.size()) {
       throw StagewriteException.ofInvalidInput(

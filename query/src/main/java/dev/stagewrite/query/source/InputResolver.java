@@ -117,8 +117,7 @@ public final class InputResolver {
           locations.get(0),
           metadata,
           snapshot,
-          SnapshotSelector.selectSchema(metadata, snapshot, version),
-          /* keepsNanoseconds= */ true);
+          SnapshotSelector.selectSchema(metadata, snapshot, version));
     }
     if (version != null) {
       throw StagewriteException.ofInvalidInput(

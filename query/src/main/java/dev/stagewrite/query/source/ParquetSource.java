@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -339,8 +340,8 @@ public final class ParquetSource implements InputSource {
   }
 
   @Override
-  public boolean isTable(Location table) {
-    return locations.stream().anyMatch(location -> table.relativize(location).isPresent());
+  public boolean isTable(TableIdentity table) {
+    return locations.stream().anyMatch(table::containsLocation);
   }
 
   @Override

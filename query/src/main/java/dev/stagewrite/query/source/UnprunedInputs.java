@@ -80,7 +80,6 @@ public final class UnprunedInputs {
             locations.get(0),
             metadata,
             snapshot,
-            SnapshotSelector.selectSchema(metadata, snapshot, entry.version()),
-            /* keepsNanoseconds= */ true));
+            SnapshotSelector.selectSchema(metadata, snapshot, entry.version())));
   }
 }
