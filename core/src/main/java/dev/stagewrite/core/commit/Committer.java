@@ -1,5 +1,6 @@
 package dev.stagewrite.core.commit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
@@ -69,7 +70,7 @@ public final class Committer {
 
   private volatile String commitPhases = "";
   private volatile VersionChecker checker = this::refuseChecks;
-  private volatile List<String> jobChecks = List.of();
+  private volatile List<String> jobChecks;
   private volatile boolean isCancelled;
 
   /** Creates a committer of a job whose producer is deterministic. */
@@ -89,6 +90,8 @@ public final class Committer {
     this.recovery = new ProgressRecovery(job, collector, generationOfIndex);
     this.generationOfIndex = generationOfIndex;
     this.oldestCheckMillis = table.getEnvironment().clock().millis();
+    this.jobChecks =
+        job.getPlan().producer().path("checks").valueStream().map(JsonNode::asText).toList();
   }
 
   /**
@@ -280,7 +283,7 @@ public final class Committer {
 
   private void refuseChecks(VersionChecker.Proposal unused, List<String> checks) {
     throw StagewriteException.ofInvalidInput(
-        "Commit of job '%s' refused: table %s has the stored checks %s, which this writer cannot run. Commit it with: stagewrite job commit --table %2$s --job-id %1$s",
+        "Commit of job '%s' refused: it has checks or table %s has stored checks, %s, which this writer cannot run. Commit it with: stagewrite job commit --table %2$s --job-id %1$s",
         job.getId(), table.getLocation(), checks);
   }
 
@@ -438,6 +441,14 @@ public final class Committer {
       timer.endPhase("check");
     }
     repeatOldFileChecks(ranges, timer);
+    // No requirement of a catalog's commit covers the properties.
+    if (table.isInCatalog() && !listChecks(table.findHead().orElse(null)).equals(checks)) {
+      throw StagewriteException.of(
+          ErrorCode.OBJECT_CHANGED,
+          "The stored checks of table %s changed during the commit of job '%s'",
+          table.getLocation(),
+          job.getId());
+    }
     return candidate;
   }
 

@@ -322,7 +322,13 @@ public final class GarbageCollector {
         state.planId().equals(StateReconciler.UNKNOWN)
             ? layout.getJobPrefix(jobId)
             : layout.getPlanPrefix(jobId, state.planId());
-    Predicate<Location> isReferenced = evidence.files().loadReferences(jobId);
+    // A catalog that hides a snapshot cannot be told from one that has expired it (rule 23).
+    Predicate<Location> isReferenced =
+        table.isInCatalog() && state.result() != null && !isRetained
+            ? location ->
+                Stream.of(layout.getDataPrefix(), layout.getMetadataPrefix())
+                    .anyMatch(prefix -> prefix.relativize(location).isPresent())
+            : evidence.files().loadReferences(jobId);
     boolean keepsProfile =
         isRetained || table.getEnvironment().clock().millis() < state.deadlineMillis();
     Predicate<Location> isGarbage =

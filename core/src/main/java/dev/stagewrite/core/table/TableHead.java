@@ -127,14 +127,10 @@ public record TableHead(
 
   /** Returns whether a rollback undid {@code version}, which need not be retained. */
   public boolean isRolledBack(long version) {
-    if (isInCatalog()) {
-      Snapshot ancestor = metadata.currentSnapshot();
-      while (ancestor != null && ancestor.sequenceNumber() > version) {
-        ancestor = ancestor.parentId() == null ? null : metadata.snapshot(ancestor.parentId());
-      }
-      return ancestor != null && ancestor.sequenceNumber() < version;
-    }
-    return getRolledBackVersions().get(Math.toIntExact(version));
+    return (isInCatalog()
+            ? new CatalogAncestry(metadata).findRolledBackVersions()
+            : getRolledBackVersions())
+        .get(Math.toIntExact(version));
   }
 
   /**
@@ -143,7 +139,7 @@ public record TableHead(
    */
   BitSet getRolledBackVersions() {
     if (isInCatalog()) {
-      return new BitSet();
+      return new CatalogAncestry(metadata).selectVersionsToRecord();
     }
     BitSet versions =
         Intervals.parseIndexes(

@@ -1,0 +1,104 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.util.List;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What one load of a catalog table proves, while other engines change it. */
+class CatalogEvidenceTest {
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
+    fixture.commitJob("base", APPEND, "a");
+  }
+
+  @Test
+  void jobStaysRolledBackAfterExpiry() {
+    rollBackSecondJob();
+    engine.expireVersion(1);
+    engine.expireVersion(2);
+    fixture.commitJob("last", APPEND, "d");
+    engine.expireVersion(3);
+
+    assertThat(List.of(1, 2, 3))
+        .map(fixture.table.loadHead()::isRolledBack)
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void cherryPickRestoresJob() {
+    rollBackSecondJob();
+    long snapshotId = fixture.table.loadHead().getSnapshot(2L).snapshotId();
+    engine.changeTable(table -> table.manageSnapshots().cherrypick(snapshotId).commit());
+    assertThat(fixture.table.loadHead().isRolledBack(2)).isFalse();
+    engine.expireVersion(2);
+    assertThat(fixture.table.loadHead().isRolledBack(2)).isFalse();
+  }
+
+  @Test
+  void storedCheckThatIsSetDuringOtherChecksIsRun() {
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b"));
+    committer.setChecker(
+        (proposal, checks) -> {
+          if (checks.contains("stored")) {
+            throw StagewriteException.of(
+                ErrorCode.VERIFICATION_MISMATCH, "The stored check failed");
+          }
+          engine.changeTable(
+              table -> table.updateProperties().set("stagewrite.check.late", "stored").commit());
+        },
+        List.of("own"));
+
+    assertFailure(committer::commitJob, ErrorCode.VERIFICATION_MISMATCH);
+  }
+
+  @Test
+  void cleanupKeepsFilesOfHiddenSnapshot() {
+    fixture.commitJob("next", OVERWRITE, "b");
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    TableMetadata visible =
+        TableMetadata.buildFrom(metadata)
+            .removeSnapshots(List.of(metadata.currentSnapshot().parentId()))
+            .discardChanges()
+            .build();
+    catalog.fault =
+        (request, handler) -> LoadTableResponse.builder().withTableMetadata(visible).build();
+
+    new GarbageCollector(fixture.table).collectTable(false);
+
+    catalog.fault = TestCatalog.NO_FAULT;
+    assertThat(fixture.readVersion(1)).containsExactly("a");
+  }
+
+  private void rollBackSecondJob() {
+    fixture.commitJob("undone", APPEND, "b");
+    engine.rollBack(1);
+    fixture.commitJob("later", APPEND, "c");
+  }
+}
