@@ -6,6 +6,7 @@ import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.LateralValues;
 import dev.stagewrite.query.input.PinnedInput;
@@ -190,6 +191,22 @@ final class GraphPlanner {
         .sum();
   }
 
+  /**
+   * A batch reads its inputs through views. Where DuckDB removes no unused column, as beside a
+   * recursive CTE, it computes more columns of a view than it would read from a table.
+   */
+  private Map<String, Set<String>> findColumnsReadFromViews() {
+    List<String> names = context.inputs().keySet().stream().map(Sql::quoteIdentifier).toList();
+    for (String name : names) {
+      context.engine().execute("CREATE TEMPORARY VIEW " + name + " AS FROM memory.main." + name);
+    }
+    try {
+      return query.findColumnsRead();
+    } finally {
+      names.forEach(name -> context.engine().execute("DROP VIEW temp." + name));
+    }
+  }
+
   private PlannedGraph planUndivided(String reason) {
     if (sumInputBytes() > settings.singleBatchLimitBytes()) {
       throw StagewriteException.ofInvalidInput(
@@ -198,7 +215,7 @@ final class GraphPlanner {
           ByteSizes.formatSize(sumInputBytes()),
           ByteSizes.formatSize(settings.singleBatchLimitBytes()));
     }
-    Map<String, Set<String>> columnsRead = query.findColumnsRead();
+    Map<String, Set<String>> columnsRead = findColumnsReadFromViews();
     List<StageSource> sources =
         context.inputs().values().stream()
             .map(PlanningInput::allFiles)
