@@ -41,12 +41,15 @@ public final class BoundQuery {
   }
 
   private void createTable(String name, List<Column> columns) {
-    engine.execute(
-        "CREATE OR REPLACE TABLE "
-            + Sql.quoteIdentifier(name)
-            + columns.stream()
-                .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
-                .collect(Collectors.joining(", ", " (", ")")));
+    engine.execute("CREATE OR REPLACE TABLE " + formatTable(name, columns));
+  }
+
+  /** Returns the name and the columns of a table, as CREATE TABLE takes them. */
+  public static String formatTable(String name, List<Column> columns) {
+    return Sql.quoteIdentifier(name)
+        + columns.stream()
+            .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
+            .collect(Collectors.joining(", ", " (", ")"));
   }
 
   private JsonNode bindStatement() {

@@ -13,9 +13,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reads the JSON forms of DuckDB's syntax trees and bound plans. */
 public final class PlanJson {
+  /** Matches the characters that DuckDB replaces by spaces outside quotes, before it parses. */
+  public static final Pattern UNICODE_SPACE_PATTERN =
+      Pattern.compile("[\\u00A0\\u2000-\\u200F\\u202F\\u205F\\u2060\\u3000\\uFEFF]");
+
   /** Allows for about 1,000 nested expressions, DuckDB's own limit. */
   private static final int MAXIMUM_NESTING_DEPTH = 3000;
 
@@ -45,15 +50,21 @@ public final class PlanJson {
   }
 
   private static JsonNode parseJson(String text) {
+    if (text.isBlank()) {
+      // DuckDB returns no text for a constant whose bytes are not UTF-8.
+      return createError(
+          "DuckDB cannot serialize its plan, as for a BIT or BIGNUM literal; cast a string instead, such as '101'::BIT");
+    }
     try {
       return MAPPER.readTree(text);
     } catch (JsonProcessingException e) {
       // The plan is too deep, or has a folded NaN, which DuckDB does not write as JSON.
-      return MAPPER
-          .createObjectNode()
-          .put("error", true)
-          .put("error_message", "it is too complex to analyze: " + e.getOriginalMessage());
+      return createError("it is too complex to analyze: " + e.getOriginalMessage());
     }
+  }
+
+  private static JsonNode createError(String message) {
+    return MAPPER.createObjectNode().put("error", true).put("error_message", message);
   }
 
   /** Returns the syntax trees of {@code sql}. The result may describe an error. */
@@ -90,7 +101,7 @@ public final class PlanJson {
   }
 
   /** Returns the unqualified name of a bound function or table function; empty for other nodes. */
-  static String getFunctionName(JsonNode node) {
+  public static String getFunctionName(JsonNode node) {
     JsonNode path = node.path("qname").path("path");
     return path.path(path.size() - 1).asText();
   }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * #cancel} and {@link #isCancelled} are thread-safe.
  */
 public final class Engine implements AutoCloseable {
+  /** DuckDB's default for {@link #setNestedLoopThreshold}. */
+  public static final long DEFAULT_NESTED_LOOP_THRESHOLD = 5;
+
   // DuckDB reports the class of an error only as a prefix of its message.
   private static final Pattern INVALID_INPUT_PATTERN =
       Pattern.compile(
@@ -84,16 +87,17 @@ public final class Engine implements AutoCloseable {
         Objects.requireNonNullElse(
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
-      // The calendar would otherwise follow the machine's locale.
+      // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
+      // UTC+05:30, but not those of GMT+05:30.
       execute(
           (settings.threadCount() == 1 ? SINGLE_THREAD_SETTINGS : "")
               + "SET max_temp_directory_size = '"
               + spillLimitBytes
               + "B'; SET TimeZone = "
-              + Sql.quoteLiteral(settings.timeZone())
+              + Sql.quoteLiteral(settings.timeZone().replaceFirst("^UTC(?=[+-])", "GMT"))
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
-              + "; SET allowed_configs = ['disabled_optimizers']; SET enable_external_access = false; SET lock_configuration = true");
+              + "; SET allowed_configs = ['disabled_optimizers', 'nested_loop_join_threshold']; SET enable_external_access = false; SET lock_configuration = true");
       enableOnlyOptimizers(Optimizers.ALLOWED);
     } catch (StagewriteException e) {
       close();
@@ -181,6 +185,14 @@ public final class Engine implements AutoCloseable {
         "SET disabled_optimizers = "
             + Sql.quoteLiteral(String.join(",", Optimizers.excludeNames(allOptimizers, names))));
     optimizers = Set.copyOf(names);
+  }
+
+  /**
+   * Makes a join without an equality run nested loops if an input has fewer than {@code rowCount}
+   * rows.
+   */
+  public void setNestedLoopThreshold(long rowCount) {
+    execute("SET nested_loop_join_threshold = " + rowCount);
   }
 
   /** Runs a query and returns all of its rows. */

@@ -8,7 +8,7 @@ import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
-import dev.stagewrite.query.guard.CteInliningGuard;
+import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.scan.ScanFunction;
@@ -35,7 +35,7 @@ final class BatchEngine implements AutoCloseable {
   private final List<BlockScanFunction> exchangeFunctions = new ArrayList<>();
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
   private final Set<String> viewNames = new HashSet<>();
-  private final Map<String, Set<String>> optimizersBySql = new HashMap<>();
+  private final Map<String, PhysicalSettings> settingsBySql = new HashMap<>();
   private Set<String> optimizers = Optimizers.ALLOWED;
   private @Nullable ScanFunction scanFunction;
   private boolean hasBucketFunctions;
@@ -84,7 +84,7 @@ final class BatchEngine implements AutoCloseable {
     if (!selected.equals(optimizers)) {
       optimizers = selected;
       engine.enableOnlyOptimizers(selected);
-      optimizersBySql.clear();
+      settingsBySql.clear();
       preparation = null;
     }
   }
@@ -123,9 +123,10 @@ final class BatchEngine implements AutoCloseable {
     if (query == null || !next.equals(preparation)) {
       closeQuery();
       createViews(next);
-      engine.enableOnlyOptimizers(
-          optimizersBySql.computeIfAbsent(
-              next.sql(), sql -> CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers)));
+      settingsBySql
+          .computeIfAbsent(
+              next.sql(), sql -> PhysicalSettings.chooseSettings(engine, sql, optimizers))
+          .applySettings(engine);
       query = new ResultStream(engine, next.sql());
       preparation = next;
     }
@@ -137,7 +138,7 @@ final class BatchEngine implements AutoCloseable {
     closeQuery();
     viewNames.forEach(name -> engine.execute("DROP VIEW IF EXISTS " + Sql.quoteIdentifier(name)));
     viewNames.clear();
-    optimizersBySql.clear();
+    settingsBySql.clear();
     describedPreparation = null;
     rowTypes.values().forEach(RowType::close);
     rowTypes.clear();

@@ -6,14 +6,13 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
-import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The entry points of all guards. A user's SQL passes {@link #rewriteSql} once, before it is bound,
- * and every query runs under {@link CteInliningGuard#enableSafeOptimizers}.
+ * and every query runs under its {@link PhysicalSettings}.
  */
 public final class EngineGuards {
   private EngineGuards() {}
@@ -23,23 +22,37 @@ public final class EngineGuards {
    * in the time zone of {@code engine}. It is {@code sql} itself if no guard applies.
    */
   public static String rewriteSql(Engine engine, String sql) {
-    return rewriteSql(engine, sql, List.of());
+    return rewriteSql(engine, sql, Map.of());
   }
 
-  /** As above, for a query that reads the tables {@code inputs}. */
+  /**
+   * As above, for {@code SELECT 1 WHERE condition} over a row of {@code columns}, which are empty
+   * if they are unknown.
+   */
+  public static String rewriteSql(Engine engine, String sql, List<Column> columns) {
+    String query = "FROM t " + sql;
+    String guardedQuery =
+        rewriteSql(engine, query, columns.isEmpty() ? Map.of() : Map.of("t", columns));
+    return guardedQuery.equals(query) ? sql : guardedQuery.replaceFirst(" FROM t ", " ");
+  }
+
+  /**
+   * As the first, for a query of the tables {@code inputs}, which need not be in {@code engine}.
+   */
   public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    return rewriteSql(engine, sql, inputs.values().stream().flatMap(List::stream).toList());
-  }
-
-  /** As above, with the guards for the types among {@code inputColumns}. */
-  public static String rewriteSql(Engine engine, String sql, Collection<Column> inputColumns) {
     boolean hasNanoseconds =
-        inputColumns.stream()
+        inputs.values().stream()
+            .flatMap(List::stream)
             .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
     TreeEditor trees = new TreeEditor(engine);
-    ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
-    QueryGuards queryGuards = new QueryGuards(trees);
     ObjectNode query = trees.parseQuery(sql);
+    BoundPlan plan = new BoundPlan(engine, sql, query, inputs);
+    PlanRefusals.checkPlan(plan, query);
+    TypedGuards typedGuards = new TypedGuards(trees, plan, query);
+    ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
+    FunctionGuards functionGuards = new FunctionGuards(trees);
+    TableGuards tableGuards = new TableGuards(trees);
+    QueryGuards queryGuards = new QueryGuards(trees, query);
     List<ObjectNode> nodes = TreeEditor.listNodes(query);
     IdentityHashMap<JsonNode, JsonNode> unnamedItems = new IdentityHashMap<>();
     nodes.stream()
@@ -48,11 +61,13 @@ public final class EngineGuards {
         .forEach(item -> unnamedItems.put(item, item.deepCopy()));
     boolean isChanged = false;
     for (ObjectNode node : nodes) {
+      isChanged |= typedGuards.rewriteNode(node);
       isChanged |= hasNanoseconds && NanosecondGuard.rewriteOperands(trees, node);
+      isChanged |= tableGuards.rewriteNode(node);
+      isChanged |= rewriteCall(functionGuards, node);
       isChanged |=
           expressionGuards.rewriteNode(node)
               || queryGuards.rewriteNode(node)
-              || RangeFrameGuard.rewriteNode(node)
               || MapLiterals.rewriteNode(trees, node, nodes);
       JsonNode original = unnamedItems.get(node);
       if (original != null && !original.equals(node)) {
@@ -60,10 +75,21 @@ public final class EngineGuards {
       }
     }
     if (!isChanged) {
+      TypedGuards.refuseRemainingDefects(plan);
       return sql;
     }
+    String guardedSql = trees.formatQuery(query) + "\n";
+    TypedGuards.refuseRemainingDefects(new BoundPlan(engine, guardedSql, query, inputs));
+    return guardedSql;
+  }
 
-    return trees.formatQuery(query) + "\n";
+  /** A window call's frame is rewritten for its new name, and wherever the call was copied to. */
+  private static boolean rewriteCall(FunctionGuards functionGuards, ObjectNode node) {
+    if (!functionGuards.rewriteNode(node)) {
+      return RangeFrameGuard.rewriteNode(node);
+    }
+    TreeEditor.listNodes(node).forEach(RangeFrameGuard::rewriteNode);
+    return true;
   }
 
   static boolean isNamedByText(JsonNode item) {

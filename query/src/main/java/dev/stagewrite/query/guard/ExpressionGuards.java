@@ -7,15 +7,20 @@ import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.StagewriteException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 
 /** Rewrites expressions. Types are not known yet, so each rewrite is right for every type. */
 final class ExpressionGuards {
   private static final String HOUR_PARTS = "h|hrs?|hours?";
   private static final String MINUTE_PARTS = "m|mins?|minutes?";
   private static final String SECOND_PARTS = "epoch|[mu]?s(ec(ond)?s?)?|(milli|micro)seconds?";
-  private static final String DAY_AND_WEEK_PARTS = "d|days?|w|weeks?";
+  private static final String DATE_PARTS =
+      "d|days?|dayof(week|month|year)|(iso)?dow|doy|weekday|julian|jd|w|weeks?|weekofyear|yearweek|mons?|months?|quarters?|y|yrs?|years?";
 
   private final TreeEditor trees;
   private final boolean isUtc;
@@ -34,79 +39,79 @@ final class ExpressionGuards {
     if (isCall(node, "date_diff", "datediff") && arguments.size() == 3 && !isUtc) {
       return rewriteDifference(node, arguments.get(0), arguments.get(1), arguments.get(2));
     }
-    if (isCall(node, "+", "-") && arguments.size() == 2 && isCompoundInterval(arguments.get(1))) {
-      // For TIMESTAMPTZ, DuckDB applies the time before the months if any field is negative.
-      return replaceNode(
-          node,
-          "$1 ? date_trunc('day', $2) ? ($2 - date_trunc('day', $2))"
-              .replace("?", node.path("function_name").asText()),
-          arguments.get(0),
-          arguments.get(1));
-    }
-    if (isCall(node, "arg_min_nulls_last", "arg_max_nulls_last") && arguments.size() == 2) {
-      // When states are combined, one that saw only NULL keys wins as if its key were 0.
-      String direction = isCall(node, "arg_min_nulls_last") ? "ASC" : "DESC";
-      ObjectNode call =
-          trees.createExpression(
-              "first($1 ORDER BY $2 " + direction + " NULLS LAST)",
-              arguments.get(0),
-              arguments.get(1));
-      node.at("/order_bys/orders").forEach(call.withArray("/order_bys/orders")::add);
-      node.setAll(call);
-      return true;
+    if (!isUtc
+        && node.has("schema")
+        && (isCall(node, "date_trunc", "datetrunc") || isCall(node, "date_diff", "datediff"))) {
+      throw StagewriteException.ofInvalidInput(
+          "Outside UTC, pass the part to %s() as its first argument, not before a dot",
+          TreeEditor.getFunctionName(node));
     }
     // A filter on the cast becomes a range of 24 hours on the column, but a day can have 25.
     return isCast(node, "DATE")
         && !isUtc
         && countColumns(node) > 0
-        && replaceNode(node, "least($1)", node);
+        && trees.replaceExpression(node, "least($1)", node);
   }
 
   private boolean rewriteTruncation(ObjectNode node, JsonNode part, JsonNode value) {
-    boolean isHour = matchesPart(part, HOUR_PARTS);
-    if (!isUtc && (isHour || matchesPart(part, MINUTE_PARTS))) {
+    if (!isUtc && mayMatchPart(part, HOUR_PARTS + "|" + MINUTE_PARTS)) {
       // DuckDB moves the first occurrence of a repeated local hour into the second.
-      return replaceNode(
+      String original = "date_trunc($1, $2)";
+      String template =
+          "CASE WHEN ? > $2 THEN cast_to_type($2 - to_microseconds(microsecond($2)%s), ?) ELSE ? END"
+              .replace("?", original);
+      return trees.replaceExpression(
           node,
-          "CASE WHEN $1 > $2 THEN cast_to_type($2 - to_microseconds(microsecond($2)%s), $1) ELSE $1 END"
-              .formatted(isHour ? " + minute($2) * 60000000" : ""),
-          node,
+          formatChoice(
+              part,
+              Map.of(
+                  HOUR_PARTS, template.formatted(" + minute($2) * 60000000"),
+                  MINUTE_PARTS, template.formatted("")),
+              original),
+          part,
           value);
     }
     // A filter on a truncated DATE becomes an empty range of dates. The cast changes only DATE.
-    return matchesPart(part, String.join("|", HOUR_PARTS, MINUTE_PARTS, SECOND_PARTS))
-        && replaceNode(node, "date_trunc($1, cast_to_type($2, $3))", part, value, node);
+    return mayMatchPart(part, String.join("|", HOUR_PARTS, MINUTE_PARTS, SECOND_PARTS))
+        && trees.replaceExpression(node, "date_trunc($1, cast_to_type($2, $3))", part, value, node);
   }
 
   /** DuckDB truncates both arguments, which fails in a repeated hour and at a skipped midnight. */
   private boolean rewriteDifference(ObjectNode node, JsonNode part, JsonNode start, JsonNode end) {
     // Gives a string literal the type of the other argument.
     String commonType = "CASE WHEN true THEN $1 ELSE $2 END";
-    JsonNode typedStart = trees.createExpression(commonType, start, end);
-    JsonNode typedEnd = trees.createExpression(commonType, end, start);
-    if (matchesPart(part, HOUR_PARTS)) {
-      return replaceNode(
-          node,
-          "(date_diff('second', $1, $2) + (minute($1) - minute($2)) * 60 + second($1) - second($2)) // 3600",
-          typedStart,
-          typedEnd);
+    return mayMatchPart(part, HOUR_PARTS + "|" + DATE_PARTS)
+        && trees.replaceExpression(
+            node,
+            formatChoice(
+                part,
+                Map.of(
+                    HOUR_PARTS,
+                    "(date_diff('second', $2, $3) + (minute($2) - minute($3)) * 60 + second($2) - second($3)) // 3600",
+                    DATE_PARTS,
+                    "date_diff($1, $2::DATE, $3::DATE)"),
+                "date_diff($1, $2, $3)"),
+            part,
+            trees.createExpression(commonType, start, end),
+            trees.createExpression(commonType, end, start));
+  }
+
+  /**
+   * Returns the template whose pattern matches {@code part}, which is its $1. For a part that is no
+   * literal, the result chooses for each row.
+   */
+  private static String formatChoice(
+      JsonNode part, Map<String, String> templatesByPattern, String defaultTemplate) {
+    StringJoiner choice = new StringJoiner(" ", "CASE ", " ELSE " + defaultTemplate + " END");
+    for (Map.Entry<String, String> entry : new TreeMap<>(templatesByPattern).entrySet()) {
+      if (part.has("literal") && mayMatchPart(part, entry.getKey())) {
+        return entry.getValue();
+      }
+      choice.add(
+          "WHEN regexp_full_match(lower($1), '%s') THEN %s"
+              .formatted(entry.getKey(), entry.getValue()));
     }
-    return matchesPart(part, DAY_AND_WEEK_PARTS)
-        && replaceNode(node, "date_diff($1, $2::DATE, $3::DATE)", part, typedStart, typedEnd);
-  }
-
-  private static boolean isCompoundInterval(JsonNode node) {
-    return isCast(node, "INTERVAL")
-        ? node.at("/child/literal/text").asText().matches("(?is)\\D*\\d[^a-z]*[a-z]\\D*\\d.*")
-        : isCall(node, "+", "-")
-            && listArguments(node).size() == 2
-            && listArguments(node).stream().allMatch(ExpressionGuards::isInterval);
-  }
-
-  private static boolean isInterval(JsonNode node) {
-    return isCast(node, "INTERVAL")
-        || node.path("function_name").asText().matches("to_[a-z]+s")
-        || isCompoundInterval(node);
+    return choice.toString();
   }
 
   private static boolean isCast(JsonNode node, String typeName) {
@@ -114,12 +119,8 @@ final class ExpressionGuards {
         && node.at("/type_expr/type_name").asText().equalsIgnoreCase(typeName);
   }
 
-  private static boolean matchesPart(JsonNode part, String pattern) {
-    return part.at("/literal/text").asText().toLowerCase(Locale.ROOT).matches(pattern);
-  }
-
-  private boolean replaceNode(ObjectNode node, String template, JsonNode... arguments) {
-    TreeEditor.replaceNode(node, trees.createExpression(template, arguments));
-    return true;
+  private static boolean mayMatchPart(JsonNode part, String pattern) {
+    return !part.has("literal")
+        || part.at("/literal/text").asText().toLowerCase(Locale.ROOT).matches(pattern);
   }
 }

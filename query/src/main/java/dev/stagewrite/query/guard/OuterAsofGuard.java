@@ -1,13 +1,11 @@
 package dev.stagewrite.query.guard;
 
 import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Sql;
-import java.util.List;
 
 /**
  * DuckDB's right and full ASOF joins lose the right rows of a partition that has no left rows. They
@@ -47,8 +45,8 @@ final class OuterAsofGuard {
       throw createRefusal();
     }
     String prefix = "stagewrite_asof_" + joinCount++;
-    hideColumn(select, leftName, prefix + "_match");
-    hideColumn(select, rightName, prefix + "_row");
+    TreeEditor.hideColumn(select, leftName, prefix + "_match", OuterAsofGuard::createRefusal);
+    TreeEditor.hideColumn(select, rightName, prefix + "_row", OuterAsofGuard::createRefusal);
     ObjectNode query =
         trees.createQuery(
             TEMPLATE.formatted(
@@ -72,29 +70,6 @@ final class OuterAsofGuard {
 
   private static String getTableName(JsonNode table) {
     return table.path("alias").asText(table.path("table_name").asText());
-  }
-
-  /** Keeps an added column out of the select list, and refuses an expression that would see it. */
-  private static void hideColumn(JsonNode select, String tableName, String columnName) {
-    JsonNode items = select.path("select_list");
-    List<ObjectNode> subqueryNodes =
-        items.findValues("subquery").stream().flatMap(query -> listNodes(query).stream()).toList();
-    for (ObjectNode node : listNodes(items)) {
-      boolean isStar =
-          hasType(node, "STAR")
-              && node.path("relation_name").asText(tableName).equalsIgnoreCase(tableName);
-      boolean isWholeRow =
-          node.path("column_names").size() == 1
-              && node.at("/column_names/0").asText().equalsIgnoreCase(tableName);
-      if (isWholeRow
-          || hasType(node, "POSITIONAL_REFERENCE")
-          || (isStar && (node.hasNonNull("expr") || subqueryNodes.contains(node)))) {
-        throw createRefusal();
-      }
-      if (isStar) {
-        node.withArray("/exclude_list").add(columnName);
-      }
-    }
   }
 
   private static StagewriteException createRefusal() {

@@ -1,98 +1,103 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.countColumns;
 import static dev.stagewrite.query.guard.TreeEditor.getColumnName;
 import static dev.stagewrite.query.guard.TreeEditor.hasType;
 import static dev.stagewrite.query.guard.TreeEditor.isCall;
 import static dev.stagewrite.query.guard.TreeEditor.listNodes;
+import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
+import static dev.stagewrite.query.guard.TreeEditor.refersToAlias;
 import static dev.stagewrite.query.guard.TreeEditor.replaceNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Sql;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Rewrites or refuses clauses of a query. */
 final class QueryGuards {
   private final TreeEditor trees;
   private final OuterAsofGuard asofGuard;
+  private final boolean hasUnion;
+  private int randomCallCount;
 
-  QueryGuards(TreeEditor trees) {
+  QueryGuards(TreeEditor trees, JsonNode query) {
+    hasUnion = listNodes(query).stream().anyMatch(node -> hasType(node, "SET_OPERATION_NODE"));
     this.trees = trees;
     asofGuard = new OuterAsofGuard(trees);
   }
 
   /** Rewrites {@code node} in place, and returns whether it changed. */
   boolean rewriteNode(ObjectNode node) {
-    if (hasType(node, "SELECT_NODE")) {
-      refuseRepeatedGroup(node);
-      refuseColumnsOfMergedKey(node);
-      boolean hasAsofJoin = asofGuard.rewriteJoins(node, node.path("from_table"));
-      return rewriteDistinctUnnest(node) || hasAsofJoin;
+    if (hasType(node, "RECURSIVE_CTE_NODE")) {
+      refuseRecursiveLimit(node);
     }
-    if (node.path("subquery_type").asText().matches("EXISTS|NOT_EXISTS|ANY")) {
-      return rewriteRangeCondition(node.at("/subquery/node/where_clause"), 3);
+    if (!hasType(node, "SELECT_NODE")) {
+      return hasType(node, "JOIN") && rewriteRandomCalls(node.path("condition"));
     }
-    if (!node.path("ref_type").asText().equals("REGULAR")) {
-      return false;
+    refuseColumnsOfMergedKey(node);
+    boolean isChanged = GroupingGuards.rewriteSelect(trees, node);
+    for (String clause : List.of("where_clause", "having", "qualify")) {
+      isChanged |= rewriteRandomCalls(node.path(clause));
     }
-    String joinType = node.path("join_type").asText();
-    // The optimizer can make an outer join an anti-join, which needs a third comparison to fail.
-    return joinType.matches("SEMI|ANTI")
-        ? rewriteRangeCondition(node.path("condition"), 3)
-        : joinType.matches("LEFT|RIGHT") && rewriteRangeCondition(node.path("condition"), 4);
+    isChanged |= rewritePositionalKeys(node);
+    isChanged |= asofGuard.rewriteJoins(node, node.path("from_table"));
+    return rewriteDistinctUnnest(node) || isChanged;
   }
 
   /**
-   * A semi-join or anti-join on two inequalities and a residual predicate loses NULLs and rows. All
-   * inequalities but the first become residual predicates too, which selects another operator.
+   * DuckDB merges equal conditions, and moves one below an unnest unless it can fail. So each call
+   * gets a bound of its own that it never reaches, and an addition.
    */
-  private boolean rewriteRangeCondition(JsonNode condition, int minimumConjunctCount) {
-    List<JsonNode> conjuncts = new ArrayList<>();
-    addConjuncts(condition, conjuncts);
-    if (conjuncts.size() < minimumConjunctCount
-        || conjuncts.stream().filter(QueryGuards::isInequality).count() < 2
-        || conjuncts.stream().filter(conjunct -> countColumns(conjunct) > 1).count() < 3
-        || conjuncts.stream().allMatch(QueryGuards::comparesTwoColumns)) {
+  private boolean rewriteRandomCalls(JsonNode condition) {
+    List<ObjectNode> calls =
+        listOwnNodes(condition).stream().filter(node -> isCall(node, "random")).toList();
+    calls.forEach(
+        call -> trees.replaceExpression(call, "least(random() + 0, " + ++randomCallCount + ")"));
+    return !calls.isEmpty();
+  }
+
+  /** In a recursive term, a LIMIT without ORDER BY counts each branch of a union on its own. */
+  private void refuseRecursiveLimit(JsonNode cte) {
+    if (hasUnion
+        && listNodes(cte.path("right")).stream()
+            .map(node -> node.path("modifiers").valueStream().map(PlanJson::getType).toList())
+            .anyMatch(
+                types -> types.contains("LIMIT_MODIFIER") && !types.contains("ORDER_MODIFIER"))) {
+      throw StagewriteException.ofInvalidInput(
+          "In a recursive CTE, a LIMIT over a UNION keeps too many rows in DuckDB; put ORDER BY before the LIMIT");
+    }
+  }
+
+  /** As a sort key, #n counts an unnested struct as one column, and n counts its fields. */
+  private boolean rewritePositionalKeys(JsonNode select) {
+    if (!hasUnnest(select)) {
       return false;
     }
-    ObjectNode conjunction = trees.createExpression("true AND true");
-    ArrayNode children = conjunction.putArray("children");
-    boolean hasInequality = false;
-    for (JsonNode conjunct : conjuncts) {
-      children.add(
-          hasInequality && isInequality(conjunct)
-              ? trees.createExpression("coalesce($1, false)", conjunct)
-              : conjunct);
-      hasInequality |= isInequality(conjunct);
-    }
-    replaceNode((ObjectNode) condition, conjunction);
-    return true;
+    List<JsonNode> keys =
+        select
+            .path("modifiers")
+            .valueStream()
+            .flatMap(
+                modifier ->
+                    Stream.concat(
+                        modifier
+                            .path("orders")
+                            .valueStream()
+                            .map(order -> order.path("expression")),
+                        modifier.path("distinct_on_targets").valueStream()))
+            .map(key -> hasType(key, "COLLATE") ? key.path("child") : key)
+            .filter(key -> hasType(key, "POSITIONAL_REFERENCE"))
+            .toList();
+    keys.forEach(key -> trees.replaceExpression((ObjectNode) key, key.path("index").asText()));
+    return !keys.isEmpty();
   }
 
-  private void addConjuncts(JsonNode condition, List<JsonNode> conjuncts) {
-    if (hasType(condition, "CONJUNCTION_AND")) {
-      condition.path("children").forEach(child -> addConjuncts(child, conjuncts));
-    } else if (hasType(condition, "COMPARE_BETWEEN") && countColumns(condition) > 1) {
-      JsonNode input = condition.path("input");
-      conjuncts.add(trees.createExpression("$1 >= $2", input, condition.path("lower")));
-      conjuncts.add(trees.createExpression("$1 <= $2", input, condition.path("upper")));
-    } else {
-      conjuncts.add(condition);
-    }
-  }
-
-  private static boolean isInequality(JsonNode node) {
-    return node.path("type").asText().matches("COMPARE_(LESS|GREATER)THAN.*")
-        && countColumns(node.path("left")) > 0
-        && countColumns(node.path("right")) > 0;
-  }
-
-  private static boolean comparesTwoColumns(JsonNode node) {
-    return countColumns(node.path("left")) == 1 && countColumns(node.path("right")) == 1;
+  private static boolean hasUnnest(JsonNode select) {
+    return listOwnNodes(select.path("select_list")).stream()
+        .anyMatch(node -> isCall(node, "unnest", "unlist"));
   }
 
   /** DISTINCT compares as many columns as the select list has before a struct is expanded. */
@@ -100,10 +105,7 @@ final class QueryGuards {
     JsonNode firstModifier = select.at("/modifiers/0");
     if (!hasType(firstModifier, "DISTINCT_MODIFIER")
         || !firstModifier.path("distinct_on_targets").isEmpty()
-        || select
-            .path("select_list")
-            .valueStream()
-            .noneMatch(item -> isCall(item, "unnest", "unlist"))) {
+        || !hasUnnest(select)) {
       return false;
     }
     for (JsonNode modifier : select.path("modifiers")) {
@@ -132,29 +134,10 @@ final class QueryGuards {
     return name.isEmpty() || isAlias ? key : trees.createExpression(Sql.quoteIdentifier(name));
   }
 
-  /** An item that is grouped by position and by alias becomes two groups, one of them constant. */
-  private static void refuseRepeatedGroup(JsonNode select) {
-    if (!select.hasNonNull("having") && select.path("group_sets").size() <= 1) {
-      return;
-    }
-    JsonNode groups = select.path("group_expressions");
-    for (JsonNode group : groups) {
-      JsonNode item = select.path("select_list").path(group.at("/literal/text").asInt() - 1);
-      if (groups.valueStream().anyMatch(other -> refersToAlias(other, item))
-          && listNodes(item).stream()
-              .noneMatch(
-                  node -> getColumnName(node).equalsIgnoreCase(item.path("alias").asText()))) {
-        throw StagewriteException.ofInvalidInput(
-            "GROUP BY names '%s' by its position and by its alias, which DuckDB groups wrongly; use one of them",
-            item.path("alias").asText());
-      }
-    }
-  }
-
   /** COLUMNS with a list or a lambda omits the merged key of a full join. */
   private static void refuseColumnsOfMergedKey(JsonNode select) {
     if (hasMergedKey(select.path("from_table"))
-        && listNodes(select.path("select_list")).stream()
+        && listOwnNodes(select).stream()
             .anyMatch(
                 node ->
                     hasType(node, "STAR")
@@ -170,10 +153,5 @@ final class QueryGuards {
         && ((table.path("join_type").asText().equals("FULL") && !table.hasNonNull("condition"))
             || hasMergedKey(table.path("left"))
             || hasMergedKey(table.path("right")));
-  }
-
-  private static boolean refersToAlias(JsonNode expression, JsonNode item) {
-    return expression.path("column_names").size() == 1
-        && getColumnName(expression).equalsIgnoreCase(item.path("alias").asText());
   }
 }

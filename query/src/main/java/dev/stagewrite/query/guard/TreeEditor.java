@@ -1,17 +1,22 @@
 package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.FunctionRules;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.relation.TreePrinter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Parses, builds and prints the JSON form of DuckDB's unbound syntax trees. */
 final class TreeEditor {
@@ -24,6 +29,12 @@ final class TreeEditor {
 
   /** Returns the query node of one SELECT statement. */
   ObjectNode parseQuery(String sql) {
+    ObjectNode query = parseText(sql);
+    ParserRefusals.checkText(engine, sql, query);
+    return query;
+  }
+
+  private ObjectNode parseText(String sql) {
     JsonNode tree = PlanJson.parseSql(engine, sql);
     if (tree.path("statements").size() != 1) {
       throw StagewriteException.ofInvalidInput(
@@ -54,9 +65,15 @@ final class TreeEditor {
     return formatQuery(createQuery("SELECT $1", expression)).substring("SELECT ".length());
   }
 
+  /** Returns the bound form of a constant expression; a missing node if it is not one. */
+  JsonNode bindExpression(JsonNode expression) {
+    return PlanJson.bindSql(engine, "SELECT " + formatExpression(expression))
+        .at("/plans/0/expressions/0");
+  }
+
   /** Parses {@code template}, and replaces $1, $2 and so on by copies of {@code arguments}. */
   ObjectNode createQuery(String template, JsonNode... arguments) {
-    ObjectNode query = templates.computeIfAbsent(template, this::parseQuery).deepCopy();
+    ObjectNode query = templates.computeIfAbsent(template, this::parseText).deepCopy();
     for (ObjectNode node : listNodes(query)) {
       if (hasType(node, "VALUE_PARAMETER")) {
         replaceNode(node, arguments[node.path("identifier").asInt() - 1].deepCopy());
@@ -65,9 +82,28 @@ final class TreeEditor {
     return query;
   }
 
-  /** As {@link #createQuery}, for an expression. */
+  /**
+   * As {@link #createQuery}, for an expression. A volatile argument that the template repeats is
+   * evaluated once, as the argument of a lambda.
+   */
   ObjectNode createExpression(String template, JsonNode... arguments) {
-    return (ObjectNode) createQuery("SELECT " + template, arguments).at("/select_list/0");
+    String expression = template;
+    for (int index = 0; index < arguments.length; index++) {
+      Pattern parameter = Pattern.compile("\\$" + (index + 1) + "\\b");
+      if (parameter.matcher(expression).results().count() > 1 && isVolatile(arguments[index])) {
+        String name = "stagewrite_operand_" + index;
+        expression =
+            "list_transform([$%d], lambda %s: %s)[1]"
+                .formatted(index + 1, name, parameter.matcher(expression).replaceAll(name));
+      }
+    }
+    return (ObjectNode) createQuery("SELECT " + expression, arguments).at("/select_list/0");
+  }
+
+  /** Replaces {@code target} by the result of {@link #createExpression}, and returns true. */
+  boolean replaceExpression(ObjectNode target, String template, JsonNode... arguments) {
+    replaceNode(target, createExpression(template, arguments));
+    return true;
   }
 
   /** Gives {@code target} the content of {@code replacement}, but keeps its alias. */
@@ -81,6 +117,91 @@ final class TreeEditor {
     Deque<ObjectNode> nodes = new ArrayDeque<>();
     PlanJson.listObjects(root).forEach(node -> nodes.push((ObjectNode) node));
     return List.copyOf(nodes);
+  }
+
+  /** As {@link #listNodes}, in any order, without the queries below {@code root}. */
+  static List<ObjectNode> listOwnNodes(JsonNode root) {
+    List<ObjectNode> nodes = new ArrayList<>();
+    Deque<JsonNode> pendingNodes = new ArrayDeque<>(List.of(root));
+    while (!pendingNodes.isEmpty()) {
+      JsonNode node = pendingNodes.pop();
+      if (node instanceof ObjectNode object) {
+        nodes.add(object);
+      }
+      node.valueStream().filter(child -> !isQuery(child)).forEach(pendingNodes::push);
+    }
+    return nodes;
+  }
+
+  static boolean isQuery(JsonNode node) {
+    return node.path("type").asText().endsWith("_NODE");
+  }
+
+  /** Returns the name of a function or window call in lower case; empty for other nodes. */
+  static String getFunctionName(JsonNode node) {
+    return node.path("function_name").asText().toLowerCase(Locale.ROOT);
+  }
+
+  /** Keeps the qualifier, which can be the first argument, as in {@code x.least(y)}. */
+  static void renameFunction(ObjectNode call, String name) {
+    call.put("function_name", name);
+    ArrayNode path = call.withArray("/qualified_name/path");
+    path.set(path.size() - 1, name);
+  }
+
+  static boolean isVolatile(JsonNode expression) {
+    return listNodes(expression).stream()
+        .anyMatch(node -> FunctionRules.VOLATILE_FUNCTIONS.contains(getFunctionName(node)));
+  }
+
+  /** Compares two expressions without their aliases, locations and the qualifiers of columns. */
+  static boolean isSameExpression(JsonNode first, JsonNode second) {
+    return first.path("type").equals(second.path("type"))
+        && getFunctionName(first).equals(getFunctionName(second))
+        && normalizeExpression(first).equals(normalizeExpression(second));
+  }
+
+  private static JsonNode normalizeExpression(JsonNode expression) {
+    JsonNode copy = expression.deepCopy();
+    for (ObjectNode node : listNodes(copy)) {
+      node.remove(List.of("alias", "query_location", "query_location_length", "qualified_name"));
+      if (node.has("function_name")) {
+        node.put("function_name", getFunctionName(node));
+      }
+      if (node.has("column_names")) {
+        node.put("column_names", getColumnName(node).toLowerCase(Locale.ROOT));
+      }
+    }
+    return copy;
+  }
+
+  static boolean refersToAlias(JsonNode expression, JsonNode item) {
+    return expression.path("column_names").size() == 1
+        && getColumnName(expression).equalsIgnoreCase(item.path("alias").asText());
+  }
+
+  /** Keeps an added column out of the select list, and refuses an expression that would see it. */
+  static void hideColumn(
+      JsonNode select, String tableName, String columnName, Supplier<StagewriteException> refusal) {
+    JsonNode items = select.path("select_list");
+    List<ObjectNode> subqueryNodes =
+        items.findValues("subquery").stream().flatMap(query -> listNodes(query).stream()).toList();
+    for (ObjectNode node : listNodes(items)) {
+      boolean isStar =
+          hasType(node, "STAR")
+              && node.path("relation_name").asText(tableName).equalsIgnoreCase(tableName);
+      boolean isWholeRow =
+          node.path("column_names").size() == 1
+              && node.at("/column_names/0").asText().equalsIgnoreCase(tableName);
+      if (isWholeRow
+          || hasType(node, "POSITIONAL_REFERENCE")
+          || (isStar && (node.hasNonNull("expr") || subqueryNodes.contains(node)))) {
+        throw refusal.get();
+      }
+      if (isStar) {
+        node.withArray("/exclude_list").add(columnName);
+      }
+    }
   }
 
   static boolean hasType(JsonNode node, String type) {

@@ -58,9 +58,7 @@ final class LocalQuery {
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     this.sql =
         EngineGuards.rewriteSql(
-            engine,
-            SubqueryCastGuard.rewriteSql(engine, sql, schemas),
-            sources.values().stream().flatMap(source -> source.getColumns().stream()).toList());
+            engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas);
     this.sources = sources;
   }
 
@@ -161,6 +159,7 @@ final class LocalQuery {
             && modifiers.size() == 1
             && PlanJson.getType(limit).equals("LIMIT_MODIFIER")
             && !limit.has("offset")
+            && limit.at("/limit/literal/kind").asText().equals("INTEGER")
             && !limit.path("limit_type").asText().contains("PERCENT")
         ? OptionalLong.of(limit.at("/limit/literal/text").asLong(Long.MAX_VALUE))
         : OptionalLong.empty();

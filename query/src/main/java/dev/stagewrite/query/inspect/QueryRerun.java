@@ -11,6 +11,7 @@ import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -21,6 +22,7 @@ import dev.stagewrite.query.source.UnprunedInputs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -65,22 +67,18 @@ final class QueryRerun {
                 file -> Optional.of(readFooter(job, file))));
         inputs.get(inputs.size() - 1).attachView(engine);
       }
+      Map<String, List<Column>> schemas =
+          plan.inputs().stream().collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns));
       String sql =
           EngineGuards.rewriteSql(
-              engine,
-              SubqueryCastGuard.rewriteSql(
-                  engine,
-                  plan.sql(),
-                  plan.inputs().stream()
-                      .collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns))),
-              plan.inputs().stream().flatMap(input -> input.columns().stream()).toList());
+              engine, SubqueryCastGuard.rewriteSql(engine, plan.sql(), schemas), schemas);
       Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
       engine.enableOnlyOptimizers(optimizers);
       if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {
         // Only this finds a join key that is repeated in each branch of an OR.
         optimizers.add("expression_rewriter");
-        engine.enableOnlyOptimizers(optimizers);
       }
+      PhysicalSettings.chooseSettings(engine, sql, optimizers).applySettings(engine);
       return RowChecksum.compute(engine, sql, columns);
     } finally {
       inputs.forEach(FetchedInput::close);

@@ -4,7 +4,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.CteInliningGuard;
+import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
@@ -33,7 +33,7 @@ public record QueryResult(
             + Sql.formatSubquery(sql)
             + " LIMIT "
             + (rowLimit + 1L);
-    CteInliningGuard.enableSafeOptimizers(engine, limitedSql, Optimizers.ALLOWED);
+    PhysicalSettings.chooseSettings(engine, limitedSql, Optimizers.ALLOWED).applySettings(engine);
     List<Map<String, @Nullable Object>> rows =
         engine.query(
             limitedSql,

@@ -51,7 +51,7 @@ public final class CheckBinder {
         SelectStatement statement = SelectStatement.parse(engine, check);
         new BoundQuery(
                 engine,
-                statement.withSql(EngineGuards.rewriteSql(engine, statement.sql())),
+                statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
                 schemas)
             .findColumnsRead()
             .forEach(

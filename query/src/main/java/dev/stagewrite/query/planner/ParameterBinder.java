@@ -9,11 +9,13 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 
 /** Replaces each {@code $NAME} that DuckDB's parser finds by a string literal. */
 public final class ParameterBinder {
@@ -88,12 +90,28 @@ public final class ParameterBinder {
               }
               // The parentheses keep it apart from a preceding literal or an escape prefix.
               bytes.replace(
-                  offset,
-                  offset + token.length(),
-                  toByteString("(" + Sql.quoteLiteral(value) + ")"));
+                  offset, offset + token.length(), toByteString("(" + formatLiteral(value) + ")"));
               unusedNames.remove(name);
             });
     return new String(bytes.toString().getBytes(ISO_8859_1), UTF_8);
+  }
+
+  /**
+   * DuckDB replaces Unicode spaces outside quotes before it parses, and a quote in a block comment
+   * misleads it about what is outside. So they become escape sequences.
+   */
+  private static String formatLiteral(String value) {
+    return PlanJson.UNICODE_SPACE_PATTERN.matcher(value).find()
+        ? "E"
+            + PlanJson.UNICODE_SPACE_PATTERN
+                .matcher(Sql.quoteLiteral(value.replace("\\", "\\\\")))
+                .replaceAll(
+                    space ->
+                        Matcher.quoteReplacement(
+                            HexFormat.of()
+                                .withPrefix("\\x")
+                                .formatHex(space.group().getBytes(UTF_8))))
+        : Sql.quoteLiteral(value);
   }
 
   /** Returns one character for each byte, because the parser's offsets count bytes. */

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.relation;
 
+import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Sql;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +128,10 @@ public final class SqlPrinter {
                 join.conditions().stream().map(Expression::getSql)));
     String left = "(" + formatQuery(join.left()) + ")";
     String right = "(" + formatQuery(join.right()) + ")";
+    if (isRangeFilterWithResidual(join)) {
+      return "(WITH _numbered AS MATERIALIZED (SELECT *, row_number() OVER () AS _row FROM %s) FROM _numbered %s JOIN (SELECT _row FROM _numbered JOIN %s ON %s) USING (_row))"
+          .formatted(left, join.type(), right, condition);
+    }
     if (condition.isEmpty() && join.type() == JoinType.INNER) {
       return left + " CROSS JOIN " + right;
     }
@@ -137,6 +142,28 @@ public final class SqlPrinter {
         + right
         + " ON "
         + (condition.isEmpty() ? "true" : condition);
+  }
+
+  /**
+   * DuckDB's range join is wrong for these, but right for the inner join that finds the matches.
+   */
+  private static boolean isRangeFilterWithResidual(Join join) {
+    return (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI)
+        && join.keys().isEmpty()
+        && join.conditions().size() > 2
+        && join.conditions().stream()
+                .filter(
+                    condition ->
+                        PlanJson.getType(condition.getTree())
+                            .matches("COMPARE_(LESS|GREATER)THAN.*"))
+                .count()
+            >= 2
+        && !join.conditions().stream()
+            .map(Expression::getTree)
+            .allMatch(
+                tree ->
+                    tree.path("left").has("column_names")
+                        && tree.path("right").has("column_names"));
   }
 
   private static <T> String formatWith(Map<String, T> definitions, Function<T, String> formatter) {

@@ -149,7 +149,7 @@ class EngineGuardsTest {
   private static String queryGuardedRows(Engine engine, String sql) {
     String guardedSql = EngineGuards.rewriteSql(engine, sql);
     assertThat(engine.describeQuery(guardedSql)).isEqualTo(engine.describeQuery(sql));
-    CteInliningGuard.enableSafeOptimizers(engine, guardedSql, Optimizers.ALLOWED);
+    PhysicalSettings.chooseSettings(engine, guardedSql, Optimizers.ALLOWED).applySettings(engine);
     return queryRows(engine, guardedSql);
   }
 

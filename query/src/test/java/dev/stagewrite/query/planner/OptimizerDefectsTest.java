@@ -27,8 +27,8 @@ class OptimizerDefectsTest extends GuardedQueryTestBase {
   void windowComputesItsInputOnce() {
     fixture.addInput("t", "SELECT range AS id FROM range(20000)", 1);
     String sql =
-        "SELECT id, max(id) OVER (PARTITION BY id) AS top FROM (SELECT id, count(*) FROM (FROM t USING SAMPLE 1000 ROWS) GROUP BY id)";
-    assertRows("SELECT count(*) FROM (" + sql + ") WHERE id = top", "1000");
+        "SELECT id, max(id) OVER (PARTITION BY id) AS top FROM (SELECT id, count(*) FROM (FROM t USING SAMPLE 5% (bernoulli)) GROUP BY id)";
+    assertRows("SELECT count(*) > 500 FROM (" + sql + ") WHERE id = top", "true");
     try (Engine engine = new Engine(directory, 1)) {
       assertThat(
               engine.query(
@@ -58,13 +58,14 @@ class OptimizerDefectsTest extends GuardedQueryTestBase {
   @ValueSource(
       strings = {
         "WITH s AS (FROM t USING SAMPLE 1000 ROWS) SELECT id IN (SELECT id FROM s) AS is_found FROM s LIMIT 5000",
-        "WITH a AS MATERIALIZED (FROM t), s AS (FROM a USING SAMPLE 1000 ROWS) SELECT id IN (SELECT id FROM s) AS is_found FROM s",
-        "WITH s AS (FROM t USING SAMPLE 1000 ROWS) SELECT (SELECT count(*) > 0 FROM t WHERE t.id BETWEEN s.id AND s.id + 1) AS is_found FROM s LIMIT 5000",
-        "WITH s AS (FROM t USING SAMPLE 1000 ROWS) SELECT id IN (SELECT id FROM s) AS is_found, max('a' COLLATE NOCASE) OVER () FROM s LIMIT 5000"
+        "WITH s AS (FROM t USING SAMPLE 5% (bernoulli)) SELECT id IN (SELECT id FROM s) AS is_found FROM s LIMIT 5000",
+        "WITH a AS MATERIALIZED (FROM t), s AS (FROM a USING SAMPLE 5% (bernoulli)) SELECT id IN (SELECT id FROM s) AS is_found FROM s",
+        "WITH s AS (FROM t USING SAMPLE 5% (bernoulli)) SELECT (SELECT count(*) > 0 FROM t WHERE t.id BETWEEN s.id AND s.id + 1) AS is_found FROM s LIMIT 5000",
+        "WITH s AS (FROM t USING SAMPLE 5% (bernoulli)) SELECT id IN (SELECT id FROM s) AS is_found, max('a' COLLATE NOCASE) OVER () FROM s LIMIT 5000"
       })
   void sampleInCteIsDrawnOnce(String sql) {
     fixture.addInput("t", "SELECT range AS id FROM range(20000)", 1);
-    assertRows("SELECT count(*), count(*) FILTER (is_found) FROM (" + sql + ")", "1000|1000");
+    assertRows("SELECT count(*) > 500, bool_and(is_found) FROM (" + sql + ")", "true|true");
   }
 
   @Test

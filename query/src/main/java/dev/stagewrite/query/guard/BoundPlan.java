@@ -1,0 +1,143 @@
+package dev.stagewrite.query.guard;
+
+import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.isSameExpression;
+import static dev.stagewrite.query.guard.TreeEditor.listNodes;
+import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.analysis.BoundQuery;
+import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The unoptimized plan of a query. It has the types, and has no macros or other spellings. */
+final class BoundPlan {
+  static final String INSTANT_TYPE = "TIMESTAMP WITH TIME ZONE";
+
+  /** A query with one of these errors is invalid, and fails again when it is bound to run. */
+  private static final Pattern BINDING_ERROR_PATTERN =
+      Pattern.compile("(?i)binder|catalog|parser|permission");
+
+  /** A plan that DuckDB cannot serialize is needed only if the query has one of these calls. */
+  private static final Pattern TYPED_FUNCTION_PATTERN =
+      Pattern.compile("[+-]|date_add|least|greatest|timezone|min|max|unnest|(list|array)_.*");
+
+  private final List<JsonNode> nodes;
+
+  /** Binds {@code sql}, whose tree is {@code query}, over empty tables that it removes again. */
+  BoundPlan(Engine engine, String sql, JsonNode query, Map<String, List<Column>> inputs) {
+    JsonNode plan;
+    engine.execute("BEGIN");
+    try {
+      inputs.forEach(
+          (name, columns) ->
+              engine.execute(
+                  "CREATE OR REPLACE TEMPORARY TABLE " + BoundQuery.formatTable(name, columns)));
+      plan = PlanJson.bindSql(engine, sql);
+    } finally {
+      engine.execute("ROLLBACK");
+    }
+    if (!BINDING_ERROR_PATTERN.matcher(plan.path("error_type").asText()).matches()
+        && listNodes(query).stream()
+            .anyMatch(node -> TYPED_FUNCTION_PATTERN.matcher(getFunctionName(node)).matches())) {
+      PlanJson.requireSuccess(plan);
+    }
+    nodes = PlanJson.listObjects(plan);
+  }
+
+  /** Returns the operators and expressions that satisfy {@code filter}. */
+  List<JsonNode> findNodes(Predicate<JsonNode> filter) {
+    return nodes.stream().filter(filter).toList();
+  }
+
+  /**
+   * Maps each expression of {@code query} whose bound form satisfies {@code filter} to that form.
+   * DuckDB binds only one of a SELECT's equal aggregates or keys, which then stands for all.
+   */
+  IdentityHashMap<JsonNode, JsonNode> matchExpressions(JsonNode query, Predicate<JsonNode> filter) {
+    IdentityHashMap<JsonNode, JsonNode> matches = new IdentityHashMap<>();
+    Map<String, JsonNode> boundByLocation = new HashMap<>();
+    findNodes(filter).forEach(bound -> boundByLocation.put(formatLocation(bound), bound));
+    if (boundByLocation.isEmpty()) {
+      return matches;
+    }
+    Set<String> boundLocations =
+        nodes.stream().map(BoundPlan::formatLocation).collect(Collectors.toSet());
+    for (ObjectNode scope : listNodes(query)) {
+      List<ObjectNode> expressions =
+          TreeEditor.isQuery(scope)
+              ? listOwnNodes(scope).stream()
+                  .filter(node -> node.has("class") && node.has("query_location"))
+                  .toList()
+              : List.of();
+      for (ObjectNode expression : expressions) {
+        JsonNode bound = boundByLocation.get(formatLocation(expression));
+        if (bound != null) {
+          matches.put(expression, bound);
+          expressions.stream()
+              .filter(other -> !boundLocations.contains(formatLocation(other)))
+              .filter(other -> isSameExpression(other, expression))
+              .forEach(other -> matches.put(other, bound));
+        }
+      }
+    }
+    return matches;
+  }
+
+  /** Returns the calls and casts of {@code query} that the binder folded, or did not bind. */
+  List<ObjectNode> listFoldedCalls(JsonNode query) {
+    Set<String> callLocations =
+        findNodes(node -> node.has("qname")).stream()
+            .map(BoundPlan::formatLocation)
+            .collect(Collectors.toSet());
+    return listNodes(query).stream()
+        .filter(node -> hasType(node, "FUNCTION") || hasType(node, "OPERATOR_CAST"))
+        .filter(node -> !callLocations.contains(formatLocation(node)))
+        .toList();
+  }
+
+  private static String formatLocation(JsonNode node) {
+    return node.path("query_location").asText() + "+" + node.path("query_location_length").asInt();
+  }
+
+  /** Returns whether the name of the bound function {@code node} matches {@code pattern}. */
+  static boolean isBoundCall(JsonNode node, String pattern) {
+    return node.has("qname") && PlanJson.getFunctionName(node).matches(pattern);
+  }
+
+  static JsonNode getOperand(JsonNode call, int index) {
+    return call.path("children").path(index);
+  }
+
+  static JsonNode getResultType(JsonNode expression) {
+    return isConstant(expression) ? expression.at("/value/type") : expression.path("return_type");
+  }
+
+  static String getTypeId(JsonNode expression) {
+    return getResultType(expression).path("id").asText();
+  }
+
+  /** Returns whether the result of {@code expression} is, or contains, the type {@code typeId}. */
+  static boolean containsType(JsonNode expression, String typeId) {
+    return getResultType(expression).findValuesAsText("id").contains(typeId);
+  }
+
+  static boolean isConstant(JsonNode expression) {
+    return hasType(expression, "VALUE_CONSTANT");
+  }
+
+  static String getConstantText(JsonNode constant) {
+    return constant.at("/value/value").asText();
+  }
+}

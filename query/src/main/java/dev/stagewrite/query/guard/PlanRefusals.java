@@ -1,0 +1,144 @@
+package dev.stagewrite.query.guard;
+
+import static dev.stagewrite.query.guard.BoundPlan.containsType;
+import static dev.stagewrite.query.guard.BoundPlan.getOperand;
+import static dev.stagewrite.query.guard.BoundPlan.getResultType;
+import static dev.stagewrite.query.guard.BoundPlan.getTypeId;
+import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
+import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+import static dev.stagewrite.query.guard.TreeEditor.isCall;
+import static dev.stagewrite.query.guard.TreeEditor.listNodes;
+import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.PlanJson;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Refuses rare constructs that DuckDB computes wrongly, and that only the bound plan shows. */
+final class PlanRefusals {
+  /** Every decimal of this many digits has its own DOUBLE. */
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  private PlanRefusals() {}
+
+  /** Checks {@code plan}, which was bound from {@code query}. */
+  static void checkPlan(BoundPlan plan, JsonNode query) {
+    refuseNodes(
+        plan,
+        PlanRefusals::comparesIntervalFields,
+        "DuckDB compares intervals by their months and days first in min(x, n), max(x, n), list_distinct, list_unique, list_intersect and entropy, and inside a list or struct. Apply the function to epoch_us(x)");
+    refuseNodes(
+        plan,
+        PlanRefusals::roundsDecimalBins,
+        "histogram() with bins rounds a DECIMAL of more than 15 digits to DOUBLE in DuckDB. Cast it to at most 15 digits, or group by a CASE expression");
+    refuseNodes(
+        plan,
+        node ->
+            hasType(node, "WINDOW_AGGREGATE")
+                && node.path("orders").isEmpty()
+                && node.path("partitions").isEmpty()
+                && node.path("end").asText().equals("CURRENT_ROW_ROWS")
+                && node.path("children")
+                    .valueStream()
+                    .anyMatch(item -> containsType(item, "ARRAY")),
+        "A running aggregate of a fixed-size ARRAY repeats the first value in DuckDB. Cast the ARRAY to a list, or give the window an ORDER BY");
+    List<JsonNode> outerKeyScans =
+        plan.findNodes(
+            node -> node.at("/bound_columns/0").asText().startsWith("__duckdb_delim_scan"));
+    if (!outerKeyScans.isEmpty()) {
+      checkCorrelations(plan, query, outerKeyScans);
+    }
+  }
+
+  private static void checkCorrelations(
+      BoundPlan plan, JsonNode query, List<JsonNode> outerKeyScans) {
+    if (listNodes(query).stream()
+            .filter(node -> node.path("ref_type").asText().equals("ASOF"))
+            .count()
+        > plan.findNodes(node -> hasType(node, "LOGICAL_ASOF_JOIN")).size()) {
+      throw StagewriteException.ofInvalidInput(
+          "DuckDB ignores ASOF in a join with a correlated LATERAL subquery. Move the correlation to the ON clause");
+    }
+    if (outerKeyScans.stream()
+        .anyMatch(scan -> scan.path("chunk_types").findValuesAsText("id").contains("INTERVAL"))) {
+      refuseNodes(
+          plan,
+          node -> hasType(node, "LOGICAL_UNNEST") || isBoundCall(node, "unnest"),
+          "A lateral unnest of intervals can exchange 30 days for one month in DuckDB. Call unnest() in the select list");
+    }
+    Set<String> aggregateNames =
+        plan.findNodes(node -> hasType(node, "BOUND_AGGREGATE")).stream()
+            .map(node -> PlanJson.getFunctionName(node).replace("count_star", "count"))
+            .collect(Collectors.toSet());
+    if (listSubqueryNodes(query)
+        .anyMatch(select -> unnestsUngroupedAggregate(select, aggregateNames))) {
+      throw StagewriteException.ofInvalidInput(
+          "In a correlated subquery, unnest() beside an aggregate over no rows is NULL in DuckDB. Select the list in the subquery, and unnest it outside");
+    }
+  }
+
+  /**
+   * Returns the nodes below subquery expressions and right sides of joins, which can be correlated.
+   */
+  private static Stream<ObjectNode> listSubqueryNodes(JsonNode query) {
+    return listNodes(query).stream()
+        .filter(node -> node.has("subquery_type") || hasType(node, "JOIN"))
+        .flatMap(
+            node -> listNodes(node.path(hasType(node, "JOIN") ? "right" : "subquery")).stream());
+  }
+
+  private static boolean unnestsUngroupedAggregate(JsonNode select, Set<String> aggregateNames) {
+    if (!hasType(select, "SELECT_NODE") || !select.path("group_expressions").isEmpty()) {
+      return false;
+    }
+    List<ObjectNode> calls =
+        listOwnNodes(select.path("select_list")).stream()
+            .filter(node -> hasType(node, "FUNCTION"))
+            .toList();
+    // The unnest of a bare aggregate has no rows if that is NULL, which is right.
+    return calls.stream()
+            .filter(call -> isCall(call, "unnest", "unlist"))
+            .anyMatch(
+                call ->
+                    !aggregateNames.contains(getFunctionName(call.at("/arguments/0/expression"))))
+        && calls.stream()
+            .anyMatch(
+                call ->
+                    aggregateNames.contains(getFunctionName(call).replace("count_star", "count")));
+  }
+
+  private static boolean comparesIntervalFields(JsonNode call) {
+    JsonNode key = getOperand(call, isBoundCall(call, "arg_?(min|max).*|(min|max)_by") ? 1 : 0);
+    if (!call.has("qname") || !containsType(key, "INTERVAL")) {
+      return false;
+    }
+    boolean hasSeveralOperands = call.path("children").size() > 1;
+    return isBoundCall(call, "(list|array)_(distinct|unique|intersect)|entropy")
+        || (getTypeId(key).equals("INTERVAL")
+            ? isBoundCall(call, "min|max") && hasSeveralOperands
+            : isBoundCall(call, "(arg_?)?(min|max)(_by|_null.*)?")
+                || (isBoundCall(call, "least|greatest") && hasSeveralOperands));
+  }
+
+  private static boolean roundsDecimalBins(JsonNode call) {
+    JsonNode value = getOperand(call, 0);
+    return isBoundCall(call, "histogram(_exact)?")
+        && call.path("children").size() == 2
+        && hasType(value, "OPERATOR_CAST")
+        && getTypeId(value).equals("DOUBLE")
+        && getResultType(getOperand(value, 0)).at("/type_info/width").asInt() > DOUBLE_DIGIT_COUNT;
+  }
+
+  private static void refuseNodes(BoundPlan plan, Predicate<JsonNode> filter, String message) {
+    if (!plan.findNodes(filter).isEmpty()) {
+      throw StagewriteException.ofInvalidInput("%s", message);
+    }
+  }
+}
