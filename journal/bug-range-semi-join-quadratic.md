@@ -3,7 +3,8 @@
 - **Found by:** An independent tester (a model), working on load and stress.
 - **Symptom:** A semi-join of 1,000,000 parcels with 200,000 bands and a third predicate did not end in 120 s.
 - **Cause:** The guard left DuckDB one inequality, so it filtered half of all pairs.
-- **Fix:** `SqlPrinter` numbers the left rows, finds the matching numbers with an inner join, which DuckDB runs as a range join, and
-  filters by them. A local query or an undivided job with such a join is still quadratic.
-- **Test:** `RangeJoinTest.stageFindsTheMatchesWithAnInnerJoin`.
-- **Cost:** The left rows of the batch are materialized.
+- **Fix:** `SqlPrinter` prints a semi-join as an inner join that keeps each numbered left row once, and an anti-join as a left join;
+  DuckDB runs both as range joins. A first attempt materialized the left rows in a CTE, whose estimate of 0 rows selected nested loops.
+  A local query or an undivided job with such a join is still quadratic.
+- **Test:** `RangeJoinTest.stageFindsTheMatchesWithAnotherJoin`.
+- **Cost:** Every matching pair is produced, not only the first.

@@ -125,6 +125,12 @@ public final class BoundQuery {
     } finally {
       engine.enableOnlyOptimizers(Optimizers.ALLOWED);
     }
+    // Below a recursive CTE, DuckDB keeps the unused columns of a view, which an input is in a
+    // batch.
+    boolean readsAllColumns =
+        optimizedPlan.path("error").asBoolean()
+            || PlanJson.listObjects(optimizedPlan).stream()
+                .anyMatch(node -> PlanJson.getType(node).equals("LOGICAL_RECURSIVE_CTE"));
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     scannedInputs.forEach(
         (name, columns) -> {
@@ -136,8 +142,7 @@ public final class BoundQuery {
           columnsRead.put(
               name,
               IntStream.range(0, columns.size())
-                  .filter(
-                      index -> optimizedPlan.path("error").asBoolean() || indexes.contains(index))
+                  .filter(index -> readsAllColumns || indexes.contains(index))
                   .mapToObj(index -> columns.get(index).name())
                   .collect(Collectors.toCollection(TreeSet::new)));
         });

@@ -124,6 +124,8 @@ public final class Engine implements AutoCloseable {
     // Input files are rewritten in place for each batch, so their content must never be cached.
     properties.setProperty("enable_external_file_cache", "false");
     properties.setProperty("partitioned_write_max_open_files", "1100");
+    // The alternative to filtered aggregates cannot be divided, and takes minutes to export.
+    properties.setProperty("pivot_filter_threshold", String.valueOf(Integer.MAX_VALUE));
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
     return properties;

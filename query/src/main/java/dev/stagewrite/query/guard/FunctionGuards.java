@@ -43,6 +43,7 @@ final class FunctionGuards {
       case "arg_max_nulls_last" -> rewriteNullsLast(node, "DESC");
       case "quantile", "quantile_cont", "quantile_disc" -> rewriteOrderedQuantile(node);
       case "approx_quantile" -> rewriteApproximateQuantile(node);
+      case "count", "count_star" -> rewriteFilteredCount(node);
       case "regexp_matches" -> rewritePattern(node);
       // The fields of an element that is out of range keep the values of another.
       case "list_select", "array_select", "list_where", "array_where" ->
@@ -56,6 +57,26 @@ final class FunctionGuards {
         yield false;
       }
     };
+  }
+
+  /** As a window function, count(*) tests its filter for each row of each frame. */
+  private boolean rewriteFilteredCount(ObjectNode node) {
+    if (!node.hasNonNull("filter_expr")
+        || !listArguments(node).stream()
+            .allMatch(
+                star ->
+                    hasType(star, "STAR")
+                        && !star.has("relation_name")
+                        && !star.path("columns").asBoolean())) {
+      return false;
+    }
+    node.set(
+        "arguments",
+        trees
+            .createExpression("count(CASE WHEN $1 THEN 1 END)", node.remove("filter_expr"))
+            .get("arguments"));
+    TreeEditor.renameFunction(node, "count");
+    return true;
   }
 
   /** When states are combined, one that saw only NULL keys wins as if its key were 0. */

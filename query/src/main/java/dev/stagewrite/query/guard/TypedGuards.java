@@ -84,7 +84,7 @@ final class TypedGuards {
   boolean rewriteNode(ObjectNode node) {
     JsonNode bound = boundForms.get(node);
     if (bound == null) {
-      return unboundOperators.contains(node) && hasCompoundLiteral(node)
+      return (unboundOperators.contains(node) && hasCompoundLiteral(node))
           ? rewriteShift(node, getFunctionName(node), 1)
           : rewriteZoneParser(node);
     }
@@ -156,7 +156,7 @@ final class TypedGuards {
           && (fields.path("months").asInt() != 0 || fields.path("days").asInt() != 0);
     }
     JsonNode text = getOperand(interval, 0);
-    return hasType(interval, "OPERATOR_CAST") && isConstant(text)
+    return (hasType(interval, "OPERATOR_CAST") && isConstant(text))
         ? COMPOUND_INTERVAL_PATTERN.matcher(getConstantText(text)).matches()
         : !isBoundCall(interval, "to_[a-z]+s|to_millennia")
             && !(isBoundCall(interval, "date_trunc") && getConstantText(text).equals("day"));

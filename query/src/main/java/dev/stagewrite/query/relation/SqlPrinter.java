@@ -129,8 +129,11 @@ public final class SqlPrinter {
     String left = "(" + formatQuery(join.left()) + ")";
     String right = "(" + formatQuery(join.right()) + ")";
     if (isRangeFilterWithResidual(join)) {
-      return "(WITH _numbered AS MATERIALIZED (SELECT *, row_number() OVER () AS _row FROM %s) FROM _numbered %s JOIN (SELECT _row FROM _numbered JOIN %s ON %s) USING (_row))"
-          .formatted(left, join.type(), right, condition);
+      // The optimizer would turn "_matched IS NULL" into an anti-join again.
+      return (join.type() == JoinType.SEMI
+              ? "(SELECT DISTINCT ON (_row) %s FROM (SELECT *, row_number() OVER () AS _row FROM %s) JOIN %s ON %s)"
+              : "(SELECT %s FROM %s LEFT JOIN (SELECT *, 1 AS _matched FROM %s) ON %s WHERE coalesce(_matched, 0) = 0)")
+          .formatted(String.join(", ", join.left().listColumns()), left, right, condition);
     }
     if (condition.isEmpty() && join.type() == JoinType.INNER) {
       return left + " CROSS JOIN " + right;
@@ -145,7 +148,8 @@ public final class SqlPrinter {
   }
 
   /**
-   * DuckDB's range join is wrong for these, but right for the inner join that finds the matches.
+   * DuckDB's range join is wrong for these, but right for the inner or left join that finds the
+   * matches.
    */
   private static boolean isRangeFilterWithResidual(Join join) {
     return (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI)

@@ -2,9 +2,13 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.query.plan.QueryPlan;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,7 +54,7 @@ class GuardRewritesTest extends GuardedQueryTestBase {
           SELECT count(TRY_CAST(make_timestamp_ns(1700000000000000000 + id) AS TIMESTAMP_S)) FROM t => 72
           SELECT count(*) BETWEEN 16000 AND 20000 FROM (FROM t, range(1000)) WHERE random() < 0.5 AND random() < 0.5 => true
           SELECT count(*) BETWEEN 300 AND 700 FROM (SELECT unnest(range(1000)) FROM t WHERE id = 0) WHERE random() < 0.5 => true
-          SELECT count(*), avg(n) > 100000 FROM (FROM (SELECT id * 10000 + range AS n FROM t, range(10000) WHERE hash(id, range) % 50 = 0) USING SAMPLE 25 ROWS) => 25|true
+          SELECT count(*), avg(n) BETWEEN 300000 AND 420000 FROM (FROM range(720000) r(n) WHERE hash(n) % 500 = 0) TABLESAMPLE 400 ROWS => 400|true
           SELECT count(*) FROM t a TABLESAMPLE reservoir(7 ROWS) REPEATABLE (3) WHERE a.id >= 0 => 7
           SELECT count(*) FILTER (status = 'due') FROM (SELECT 0 AS discount, id % 5, CASE WHEN sum(id) > 0 THEN 'due' END AS status FROM t GROUP BY ROLLUP (1, 2)) => 7
           SELECT count(c), count(d), max(g) FROM (SELECT 'EUR' AS c, coalesce(max(nullif(part, part)), 'EUR') AS d, grouping('EUR') AS g FROM t GROUP BY ROLLUP ('EUR')) => 1|2|1
@@ -91,6 +95,29 @@ class GuardRewritesTest extends GuardedQueryTestBase {
                         .withParameters(Map.of("name", value))),
                 "FROM t"))
         .containsExactly(value);
+  }
+
+  /** The quadratic count would take minutes for these 720,000 rows. */
+  @Test
+  @Timeout(60)
+  void runningFilteredCountTakesLinearTime() {
+    assertRows(
+        "SELECT count(*) FILTER (late_count <> n // 2 + 1) FROM (SELECT n, count(*) FILTER (n % 2 = 0) OVER (PARTITION BY part ORDER BY n) AS late_count FROM (SELECT part, id * 10000 + range AS n FROM t, range(10000)))",
+        "0");
+  }
+
+  @Test
+  void widePivotIsPlannedAsAnAggregate() {
+    String values =
+        IntStream.range(0, 24).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    QueryPlan plan =
+        fixture.runAndCompare(
+            fixture.createRequest(
+                "PIVOT (SELECT id % 5 AS k, id % 24 AS hour, id FROM t) ON hour IN ("
+                    + values
+                    + ") USING max(id) AS top, count(*) AS n GROUP BY k"),
+            1);
+    assertThat(plan.stages()).noneMatch(stage -> stage.description().contains("undivided"));
   }
 
   @Test

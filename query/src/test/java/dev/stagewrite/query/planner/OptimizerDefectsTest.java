@@ -87,6 +87,21 @@ class OptimizerDefectsTest extends GuardedQueryTestBase {
   }
 
   @Test
+  void sumAboveAnOuterJoinWithAnEmptySideKeepsItsGroups() {
+    fixture.addInput(
+        "t",
+        "SELECT range AS id, range % 50 AS customer, (range % 97)::DECIMAL(9, 2) AS amount, false AS is_disputed, range % 7 AS fee FROM range(1000)",
+        1);
+    assertRows(
+        """
+        SELECT count(*), sum(n)::BIGINT FROM (
+          SELECT o.customer, count(r.fee) AS n FROM t o LEFT JOIN t r ON r.id = o.id AND r.is_disputed AND r.fee + r.id > 3
+          GROUP BY ALL HAVING sum(o.amount) > 100)
+        """,
+        "50|0");
+  }
+
+  @Test
   void decimalSumOverLimitedJoinsKeepsItsScale() {
     fixture.addInput(
         "t",

@@ -6,7 +6,6 @@ import dev.stagewrite.query.plan.QueryPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,13 +67,15 @@ class RangeJoinTest extends GuardedQueryTestBase {
         false);
   }
 
-  /** An inner join is DuckDB's only range join with a residual predicate that is right and fast. */
-  @Test
-  void stageFindsTheMatchesWithAnInnerJoin() {
+  /** A semi-join or anti-join would have to run nested loops, in quadratic time. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SEMI", "ANTI"})
+  void stageFindsTheMatchesWithAnotherJoin(String type) {
     String sql =
-        "SELECT t.id FROM t SEMI JOIN %s ON t.high > c.low AND t.low < c.high AND %s"
-            .formatted(CLOSURES, OTHER_PREDICATES);
-    assertThat(QueryPlan.of(fixture.openJob(fixture.createRequest(sql))).stages())
-        .anyMatch(stage -> stage.sql().contains("FROM _numbered JOIN"));
+        "SELECT t.id FROM t %s JOIN %s ON t.high > c.low AND t.low < c.high AND %s"
+            .formatted(type, CLOSURES, OTHER_PREDICATES);
+    QueryPlan plan = QueryPlan.of(fixture.openJob(fixture.createRequest(sql)));
+    QueryFixture.assertDivided(plan);
+    assertThat(plan.stages()).noneMatch(stage -> stage.sql().contains(type));
   }
 }
