@@ -1,8 +1,10 @@
 package dev.stagewrite.cluster.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -15,6 +17,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
+import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -29,7 +32,7 @@ final class RequestDecoder {
   }
 
   static JobSubmission decodeSubmission(byte[] body) {
-    ObjectNode tree = Json.decodeValue(body, ObjectNode.class);
+    ObjectNode tree = parseBody(body);
     if (tree.get("query") instanceof ObjectNode query) {
       completeQuery(query);
     }
@@ -38,24 +41,36 @@ final class RequestDecoder {
   }
 
   static QueryRequest decodeQuery(byte[] body) {
-    ObjectNode tree = Json.decodeValue(body, ObjectNode.class);
+    ObjectNode tree = parseBody(body);
     completeQuery(tree);
     return convertTree(tree, QueryRequest.class);
   }
 
   static JobKey decodeKey(byte[] body) {
-    JobKey key = convertTree(Json.decodeValue(body, ObjectNode.class), JobKey.class);
+    JobKey key = convertTree(parseBody(body), JobKey.class);
     return new JobKey(normalizeLocation(key.table().uri()), key.jobId());
   }
 
   static SubmissionKey decodeSubmissionKey(byte[] body) {
-    SubmissionKey key = convertTree(Json.decodeValue(body, ObjectNode.class), SubmissionKey.class);
+    SubmissionKey key = convertTree(parseBody(body), SubmissionKey.class);
     return new SubmissionKey(normalizeLocation(key.table().uri()), key.jobId(), key.submissionId());
   }
 
   static Location decodeTable(byte[] body) {
-    return normalizeLocation(
-        convertTree(Json.decodeValue(body, ObjectNode.class), TableRequest.class).table());
+    return normalizeLocation(convertTree(parseBody(body), TableRequest.class).table());
+  }
+
+  private static ObjectNode parseBody(byte[] body) {
+    try {
+      if (Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(body)
+          instanceof ObjectNode tree) {
+        return tree;
+      }
+      throw new IOException("expected a JSON object");
+    } catch (IOException e) {
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT, "Malformed request: " + e.getMessage(), e);
+    }
   }
 
   /** Adds the defaults of the omitted options. */
@@ -80,8 +95,17 @@ final class RequestDecoder {
         .forEach(option -> query.putIfAbsent(option.getKey(), option.getValue()));
   }
 
-  private static void checkElements(String propertyName, JsonNode container) {
-    for (JsonNode element : container) {
+  private static void checkElements(String propertyName, JsonNode value) {
+    if (value.isTextual() && !UTF_8.newEncoder().canEncode(value.textValue())) {
+      throw StagewriteException.ofInvalidInput(
+          "query.%s has an unpaired UTF-16 surrogate", propertyName);
+    }
+    for (JsonNode element : value) {
+      // Its conversion to a string would change 1.10 to 1.1, and round long numbers.
+      if (element.isFloatingPointNumber()) {
+        throw StagewriteException.ofInvalidInput(
+            "query.%s has the number %s; expected a string", propertyName, element);
+      }
       if (element.isNull()) {
         throw StagewriteException.ofInvalidInput("query.%s must not contain null", propertyName);
       }
