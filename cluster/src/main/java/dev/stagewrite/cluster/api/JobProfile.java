@@ -65,7 +65,7 @@ public record JobProfile(
                 longest.stageIndex(),
                 longest.durationMillis() / 1e3,
                 durationMillis / 1e3,
-                longest.describeLimit())
+                longest.describeLimit(progress.hasEnded()))
             : String.format(
                 Locale.ROOT,
                 "%s took %.1f of %.1f s",
@@ -78,6 +78,30 @@ public record JobProfile(
                 durationMillis / 1e3);
     return new JobProfile(
         progress.key(),
+        progress.phase(),
+        progress.result(),
+        progress.failure(),
+        sql,
+        submittedAtMillis,
+        durationMillis,
+        planningMillis,
+        commitMillis,
+        bottleneck,
+        stages,
+        timeline);
+  }
+
+  /** Returns the profile of a job without measurements. */
+  public static JobProfile ofOutcome(
+      JobProgress progress, long submittedAtMillis, long durationMillis) {
+    return of(
+        progress, "", submittedAtMillis, durationMillis, durationMillis, 0, List.of(), List.of());
+  }
+
+  /** Returns a copy with the outcome in {@code progress}. */
+  public JobProfile withOutcome(JobProgress progress) {
+    return new JobProfile(
+        key,
         progress.phase(),
         progress.result(),
         progress.failure(),

@@ -72,10 +72,10 @@ public record StageProfile(
   }
 
   /** Returns what limits the stage, as the end of a sentence. */
-  String describeLimit() {
+  String describeLimit(boolean hasJobEnded) {
     BatchProfile slowest = slowestBatches.isEmpty() ? null : slowestBatches.get(0);
     if (slowest == null) {
-      return status == StageProgress.Status.FINISHED
+      return hasJobEnded || status == StageProgress.Status.FINISHED
           ? "none of its batches was measured"
           : "none of its batches has a slot";
     }
@@ -99,7 +99,9 @@ public record StageProfile(
           ByteSizes.formatSize(slowest.inputSizeBytes()),
           isStaged
               ? "took"
-              : "has been " + slowest.phase().name().toLowerCase(Locale.ROOT) + " for",
+              : (hasJobEnded ? "was " : "has been ")
+                  + slowest.phase().name().toLowerCase(Locale.ROOT)
+                  + " for",
           slowest.durationMillis() / 1e3,
           slowest.workerName(),
           spill);

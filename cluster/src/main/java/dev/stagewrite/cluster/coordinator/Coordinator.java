@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -216,8 +217,19 @@ public final class Coordinator
     return lease.getHolderName();
   }
 
-  /** Returns the jobs, the workers and the recent throughput. */
+  /** Returns the jobs, the workers and the recent throughput. It sends no request. */
   public ClusterStatus getStatus() {
+    return createStatus(UnaryOperator.identity());
+  }
+
+  /**
+   * Returns as {@link #getStatus} does, with the outcomes that ended jobs now have in the store.
+   */
+  public ClusterStatus readStatus() {
+    return isActive() ? createStatus(new OutcomeReader(environment)::refreshStatuses) : getStatus();
+  }
+
+  private ClusterStatus createStatus(UnaryOperator<List<JobStatus>> refreshStatuses) {
     JobManager current = manager;
     List<ClusterStatus.ThroughputSample> samples;
     synchronized (throughput) {
@@ -228,7 +240,7 @@ public final class Coordinator
         getRole().getLabel(),
         epoch,
         getActiveName(),
-        current == null ? List.of() : current.getJobStatuses(),
+        current == null ? List.of() : refreshStatuses.apply(current.getJobStatuses()),
         current == null ? List.of() : current.getScheduler().getWorkers(),
         samples);
   }

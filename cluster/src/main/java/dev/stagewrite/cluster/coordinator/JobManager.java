@@ -32,7 +32,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
@@ -49,7 +48,7 @@ final class JobManager implements JobService {
   private static final int COLLECTOR_THREAD_COUNT = 2 * JobSchedule.COLLECTION_LIMIT;
 
   private static final int ENCODER_THREAD_COUNT = 3;
-  private static final int PLANNER_THREAD_COUNT = 32;
+  static final int PLANNER_THREAD_COUNT = 32;
   private static final int LOADER_THREAD_COUNT = 8;
   private final TermContext context;
   private final Executor planners;
@@ -311,21 +310,39 @@ final class JobManager implements JobService {
   }
 
   List<JobStatus> getJobStatuses() {
-    List<ManagedJob> known =
-        listJobs().stream().filter(job -> job.getState() != LifecycleState.STOPPED).toList();
-    Set<JobKey> keys = known.stream().map(ManagedJob::getKey).collect(Collectors.toSet());
-    return Stream.concat(
-            context.history().listStatuses().stream()
-                .filter(status -> !keys.contains(status.progress().key())),
-            known.stream().map(ManagedJob::getStatus))
-        .toList();
+    Map<JobKey, JobStatus> statuses = new LinkedHashMap<>();
+    context
+        .history()
+        .listStatuses()
+        .forEach(status -> statuses.put(status.progress().key(), status));
+    for (ManagedJob job : listJobs()) {
+      JobStatus status = job.getStatus();
+      // A submission that ran nothing must not hide the figures of the one that did.
+      boolean isRepetition =
+          statuses.containsKey(job.getKey())
+              && (job.getState() == LifecycleState.REFUSED
+                  || status.progress().isAlreadyCommitted());
+      if (job.getState() != LifecycleState.STOPPED && !isRepetition) {
+        statuses.remove(job.getKey());
+        statuses.put(job.getKey(), status);
+      }
+    }
+    return List.copyOf(statuses.values());
   }
 
   JobProfile getProfile(JobKey key) {
-    return Optional.ofNullable(jobs.get(key))
+    ManagedJob job = jobs.get(key);
+    if (job != null
+        && job.getState() == LifecycleState.REFUSED
+        && outcomes.findState(key).isEmpty()) {
+      JobStatus status = job.getStatus();
+      return JobProfile.ofOutcome(
+          status.progress(), job.getEntry().submittedAtMillis(), status.elapsedMillis());
+    }
+    return Optional.ofNullable(job)
         .flatMap(ManagedJob::captureActiveProfile)
         .map(Supplier::get)
-        .orElseGet(() -> context.history().readProfile(key));
+        .orElseGet(() -> outcomes.refreshProfile(context.history().readProfile(key)));
   }
 
   /** Aborts a job unless it has committed, and returns its outcome. */

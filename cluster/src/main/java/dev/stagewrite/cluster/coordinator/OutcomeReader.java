@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -11,7 +12,13 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what a coordinator remembers of an ended job with the store. Another process can commit
@@ -59,6 +66,79 @@ record OutcomeReader(Environment environment) {
     }
   }
 
+  /** Returns {@code profile} with the outcome that the stored job has reached since, if any. */
+  JobProfile refreshProfile(JobProfile profile) {
+    JobProgress stored = readJobOutcome(profile.key());
+    return isJobOpen(stored) ? profile : profile.withOutcome(stored);
+  }
+
+  /**
+   * Updates the outcomes of ended jobs, and omits the committed jobs that the store no longer has.
+   */
+  List<JobStatus> refreshStatuses(List<JobStatus> statuses) {
+    Map<JobKey, Optional<JobProgress>> refreshed = new ConcurrentHashMap<>();
+    environment
+        .parallelism()
+        .forEach(
+            List.copyOf(
+                statuses.stream()
+                    .map(JobStatus::progress)
+                    .filter(JobProgress::hasEnded)
+                    .collect(Collectors.groupingBy(progress -> progress.key().table()))
+                    .values()),
+            jobsOfTable -> refreshed.putAll(refreshTable(jobsOfTable)));
+    return statuses.stream()
+        .flatMap(
+            status ->
+                refreshed
+                    .getOrDefault(status.progress().key(), Optional.of(status.progress()))
+                    .map(
+                        progress ->
+                            new JobStatus(progress, status.schedule(), status.elapsedMillis()))
+                    .stream())
+        .toList();
+  }
+
+  /** Reads the head once for all {@code jobs}. A table that cannot be read changes none of them. */
+  private Map<JobKey, Optional<JobProgress>> refreshTable(List<JobProgress> jobs) {
+    try {
+      Table table = Table.at(environment, jobs.get(0).key().table());
+      Map<String, JobState> states =
+          JobStateMachine.findStates(
+              table, jobs.stream().map(known -> known.key().jobId()).toList());
+      Optional<TableHead> head = table.findHead();
+      return jobs.stream()
+          .collect(
+              Collectors.toMap(
+                  JobProgress::key,
+                  known -> applyState(known, states.get(known.key().jobId()), head)));
+    } catch (StagewriteException e) {
+      return Map.of();
+    }
+  }
+
+  private static Optional<JobProgress> applyState(
+      JobProgress known, @Nullable JobState state, Optional<TableHead> head) {
+    if (state == null || state.status() == JobState.Status.OPEN) {
+      return Optional.of(known)
+          .filter(progress -> state == null ? progress.failure() != null : isJobOpen(progress));
+    }
+    JobProgress progress = state.hasEnded() ? mergeOutcome(known, state) : known;
+    CommitResult result = progress.result();
+    return Optional.of(
+        result != null && head.filter(found -> found.isRolledBack(result.version())).isPresent()
+            ? progress.withPhase(JobProgress.Phase.ROLLED_BACK, null)
+            : progress);
+  }
+
+  /** Keeps the commit latency of {@code known}, unless {@code endedState} has another outcome. */
+  private static JobProgress mergeOutcome(JobProgress known, JobState endedState) {
+    CommitResult result = known.result();
+    return result != null && result.equals(endedState.result())
+        ? known
+        : known.withOutcome(endedState);
+  }
+
   /** Returns whether a job that ended as {@code progress} can be resumed. */
   static boolean isJobOpen(JobProgress progress) {
     Failure failure = progress.failure();
@@ -73,12 +153,9 @@ record OutcomeReader(Environment environment) {
   }
 
   private Optional<JobProgress> findOutcome(JobProgress known) {
-    CommitResult result = known.result();
     return new JobInspector(Table.at(environment, known.key().table()))
         .findOutcome(known.key().jobId())
-        .map(
-            state ->
-                result != null && result.equals(state.result()) ? known : known.withOutcome(state))
+        .map(state -> mergeOutcome(known, state))
         .map(this::detectRollback);
   }
 

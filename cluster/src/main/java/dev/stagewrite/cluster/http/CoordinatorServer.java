@@ -91,7 +91,7 @@ public final class CoordinatorServer implements AutoCloseable {
         body -> Map.of("versions", catalog.readHistory(RequestDecoder.decodeTable(body)).join()));
     server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
     new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
-    new StatusRoutes(coordinator, catalog).addRoutes(server.getRouter());
+    new StatusRoutes(coordinator, catalog, forwarder).addRoutes(server.getRouter());
     new CoordinatorMetrics(coordinator, server).registerMetrics();
     server.startListening();
   }
@@ -164,8 +164,7 @@ public final class CoordinatorServer implements AutoCloseable {
               String activeName = coordinator.getActiveName();
               Coordinator.Role role = coordinator.getRole();
               failOnRoleChange(context, role, activeName);
-              if (role == Coordinator.Role.STANDBY
-                  && context.request().getHeader(RequestForwarder.FORWARDED_HEADER) == null) {
+              if (forwarder.shouldForward(context)) {
                 forwarder.forwardRequest(
                     context, body, requireNonNull(coordinator.getActiveName()), forwardedTimeout);
                 return;

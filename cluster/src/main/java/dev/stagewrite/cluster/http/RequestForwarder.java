@@ -8,7 +8,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Passes the requests that reach a standby to the active coordinator. Thread-safe. */
 final class RequestForwarder {
   /** Marks a forwarded request, which is not forwarded again. */
-  static final String FORWARDED_HEADER = "Stagewrite-Forwarded";
+  private static final String FORWARDED_HEADER = "Stagewrite-Forwarded";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestForwarder.class);
   private static final long CONNECT_TIMEOUT_MILLIS = 2000;
@@ -56,6 +55,11 @@ final class RequestForwarder {
         vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTION_LIMIT));
   }
 
+  boolean shouldForward(RoutingContext context) {
+    return coordinator.getRole() == Coordinator.Role.STANDBY
+        && context.request().getHeader(FORWARDED_HEADER) == null;
+  }
+
   /** Answers with the active coordinator's response, or with 503. */
   void forwardRequest(
       RoutingContext context, byte[] body, String activeName, Duration responseTimeout) {
@@ -64,10 +68,10 @@ final class RequestForwarder {
         .map(
             name ->
                 new RequestOptions()
-                    .setMethod(HttpMethod.POST)
+                    .setMethod(context.request().method())
                     .setHost(name.substring(0, name.lastIndexOf(':')))
                     .setPort(Integer.parseInt(name.substring(name.lastIndexOf(':') + 1)))
-                    .setURI(context.normalizedPath())
+                    .setURI(context.request().uri())
                     .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
                     .setIdleTimeout(responseTimeout.toMillis())
                     .putHeader("Authorization", context.request().getHeader("Authorization"))

@@ -12,15 +12,21 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
 /** The status page: static files, and the JSON documents that its script renders. */
 final class StatusRoutes {
+  /** Below the timeout of the page's script. */
+  private static final Duration FORWARDED_TIMEOUT = Duration.ofSeconds(8);
+
   private final Coordinator coordinator;
   private final TableCatalog catalog;
+  private final RequestForwarder forwarder;
 
-  StatusRoutes(Coordinator coordinator, TableCatalog catalog) {
+  StatusRoutes(Coordinator coordinator, TableCatalog catalog, RequestForwarder forwarder) {
+    this.forwarder = forwarder;
     this.coordinator = coordinator;
     this.catalog = catalog;
   }
@@ -34,6 +40,18 @@ final class StatusRoutes {
     }
     router
         .get("/job.json")
+        .handler(
+            context -> {
+              if (forwarder.shouldForward(context)) {
+                forwarder.forwardRequest(
+                    context,
+                    new byte[0],
+                    requireNonNull(coordinator.getActiveName()),
+                    FORWARDED_TIMEOUT);
+              } else {
+                context.next();
+              }
+            })
         .blockingHandler(
             context -> {
               try {
@@ -52,7 +70,7 @@ final class StatusRoutes {
     router
         .get("/status.json")
         .blockingHandler(
-            context -> NodeServer.sendJson(context, 200, coordinator.getStatus()), false);
+            context -> NodeServer.sendJson(context, 200, coordinator.readStatus()), false);
     router
         .get("/history.json")
         .handler(

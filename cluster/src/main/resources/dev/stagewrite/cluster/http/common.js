@@ -12,6 +12,9 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
+// Relative links would otherwise inherit the token of a URL such as http://user:TOKEN@host/.
+document.head.append(createElement("base", { href: location.origin + location.pathname }));
+
 function formatTime(timeMillis) {
   return new Date(timeMillis).toISOString().slice(0, 19).replace("T", " ");
 }
@@ -26,7 +29,8 @@ function renderTable(id, rows, emptyText, columns) {
   const createCell = (tag, value, content) =>
     createElement(tag, { className: typeof value === "number" ? "number" : "" }, content);
   const entries = Object.entries(columns);
-  const headings = entries.map(([heading, getValue]) => createCell("th", getValue(rows[0]), heading));
+  const headings = entries.map(([heading, getValue]) =>
+    createCell("th", rows.map((row) => getValue(row)).find((value) => value !== null), heading));
   const bodyRows = rows.map((row) => createElement("tr", {}, ...entries.map(([, getValue]) => {
     const value = getValue(row);
     return createCell("td", value, typeof value === "number" ? numberFormat.format(value) : value ?? "");
@@ -46,9 +50,7 @@ function isRunning(phase) {
 }
 
 async function fetchDocument(path) {
-  // Built from the origin, because fetch refuses a URL that inherits credentials from the page's.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
   const body = await response.json();
   if (!response.ok) {
     throw new Error(body.message);
@@ -56,15 +58,12 @@ async function fetchDocument(path) {
   return body;
 }
 
-// Calls `render` repeatedly, until it returns false.
+// Calls `render` repeatedly. A job that has ended can still be restarted, committed or rolled back.
 async function refreshPage(render) {
   const error = document.getElementById("error");
   try {
-    const shouldRepeat = await render();
+    await render();
     error.hidden = true;
-    if (!shouldRepeat) {
-      return;
-    }
   } catch (failure) {
     error.textContent = `The page is not up to date: ${failure.message}`;
     error.hidden = false;

@@ -69,7 +69,8 @@ function renderStages(stages) {
     "Batches": formatBatchCounts,
     "Time": (stage) => formatSeconds(stage.durationMillis),
     "Input": (stage) => formatSize(stage.inputSizeBytes),
-    "Rows": (stage) => stage.rowCount,
+    "Rows": (stage) => stage.measuredBatchCount < stage.stagedBatchCount
+      ? `${numberFormat.format(stage.rowCount)} in ${numberFormat.format(stage.measuredBatchCount)} measured batches` : stage.rowCount,
     "Output": (stage) => formatSize(stage.outputSizeBytes),
     "Spill": (stage) => formatSize(stage.spilledBytes),
     "Retries": (stage) => stage.retryCount,
@@ -137,7 +138,7 @@ function renderProfile(profile) {
   setText("sample", profile.timeline.length < stagedCount
     ? `The slowest batches, and a sample of ${numberFormat.format(profile.timeline.length)} of ${numberFormat.format(stagedCount)}.` : "");
   renderTimeline(batches);
-  renderTable("slowest", slowestBatches.slice(0, SLOWEST_BATCH_COUNT), "No batch has started.", {
+  renderTable("slowest", slowestBatches.slice(0, SLOWEST_BATCH_COUNT), "No batch was measured.", {
     "Batch": (batch) => `${batch.batchIndex}`,
     "Stage": (batch) => `${batch.stageIndex}`,
     "Time": (batch) => formatSeconds(batch.durationMillis),
@@ -152,5 +153,4 @@ function renderProfile(profile) {
 refreshPage(async () => {
   const profile = await fetchDocument(`job.json${location.search}`);
   renderProfile(profile);
-  return isRunning(profile.phase);
 });

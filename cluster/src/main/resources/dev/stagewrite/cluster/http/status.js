@@ -12,8 +12,8 @@ function describeOutcome({ progress, schedule }) {
   return [schedule.missingBatches && `missing ${schedule.missingBatches}`, ...progress.warnings].join(". ");
 }
 
-function renderJobs(jobs) {
-  renderTable("jobs", jobs, "No jobs.", {
+function renderJobs(jobs, emptyText) {
+  renderTable("jobs", jobs, emptyText, {
     "Job": ({ progress: { key } }) => createElement("a", { href: `job?${new URLSearchParams(key)}` }, key.jobId),
     "Table": ({ progress: { key } }) =>
       createElement("a", { href: `?${new URLSearchParams({ table: key.table })}` }, key.table),
@@ -21,9 +21,10 @@ function renderJobs(jobs) {
     "Batches": ({ progress }) => createElement("span", { className: "number" },
       createElement("progress", { max: Math.max(1, progress.batchCount), value: progress.stagedBatchCount }),
       `${numberFormat.format(progress.stagedBatchCount)} of ${numberFormat.format(progress.batchCount)}`),
-    "Rows": (job) => job.progress.rowCount,
-    "MB": (job) => job.progress.sizeBytes / 1e6,
-    "Replays": (job) => job.progress.replayCount,
+    // After a failover, a count that is not known is 0.
+    "Rows": ({ progress }) => progress.result ? progress.rowCount : progress.rowCount || null,
+    "MB": ({ progress }) => progress.result ? progress.sizeBytes / 1e6 : progress.sizeBytes / 1e6 || null,
+    "Replays": ({ progress }) => progress.replayCount || null,
     "Seconds": (job) => job.elapsedMillis / 1000,
     "Details": describeOutcome,
   });
@@ -55,9 +56,12 @@ function renderStatus(status) {
   const slotCount = status.workers.reduce((sum, worker) => sum + worker.slotCount, 0);
   document.getElementById("summary").textContent = status.role === "active"
     ? `${status.name} is active in epoch ${status.epoch}. Workers: ${status.workers.length}. Slots: ${slotCount}.`
-    : `${status.name} has the role ${status.role}. Jobs and workers are on the active coordinator: ${status.activeName ?? "unknown"}.`;
+    : status.role === "standby"
+      ? `${status.name} is a standby. Jobs and workers are on the active coordinator: ${status.activeName}.`
+      : `${status.name} is ${status.role}: the store has not answered, so the active coordinator is unknown.`;
   renderJobs([...status.jobs].reverse()
-    .sort((first, second) => isRunning(second.progress.phase) - isRunning(first.progress.phase)));
+    .sort((first, second) => isRunning(second.progress.phase) - isRunning(first.progress.phase)),
+    status.role === "active" ? "No jobs." : "Only the active coordinator lists the jobs.");
   document.getElementById("throughput").replaceChildren(
     createChart(status.throughput, "Batches/s", (sample) => sample.batchCount),
     createChart(status.throughput, "Rows/s", (sample) => sample.rowCount),
@@ -98,5 +102,4 @@ refreshPage(async () => {
   const status = await fetchDocument("status.json");
   renderStatus(status);
   await renderHistory([...new Set(status.jobs.map((job) => job.progress.key.table).reverse())]);
-  return true;
 });

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,49 @@ class SubmissionOutcomeTest {
     assertThatThrownBy(() -> coordinator.runJob(submission, progress -> {}))
         .hasMessageContaining("was aborted");
     assertThat(cluster.getTable("result").findHead()).isEmpty();
+  }
+
+  @Test
+  void plansJobWhileResumedJobsRunTheirChecks() {
+    Coordinator coordinator = startCoordinator();
+    cluster.startWorker(2);
+    List<QueryRequest> requests =
+        IntStream.range(0, JobManager.PLANNER_THREAD_COUNT)
+            .mapToObj(
+                index ->
+                    QueryRequest.of(
+                            "job",
+                            cluster.getWarehouse().resolve("table" + index),
+                            "SELECT 1 AS id",
+                            Map.of())
+                        .withChecks(List.of("FROM t WHERE id < 0")))
+            .toList();
+    cluster
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            requests,
+            request ->
+                coordinator.runJob(
+                    new JobSubmission(request, false, InjectedFaults.NONE), progress -> {}));
+    List<RequestGate> checks =
+        requests.stream()
+            .map(
+                request ->
+                    new RequestGate(Operation.PUT, request.table().uri() + "/_jobs/job/proposals/"))
+            .toList();
+    cluster
+        .getEnvironment()
+        .parallelism()
+        .forEach(requests, request -> coordinator.submitJob(JobSubmission.of(request)));
+    waitUntil(() -> checks.stream().allMatch(check -> check.reached.isDone()));
+
+    waitUntil(cluster.startJob(JobSubmission.of(cluster.createRequest("result", 1)))::isDone);
+
+    cluster.assertAllRowsOnce("result", 1);
+    checks.forEach(check -> check.opened.complete(null));
+    requests.forEach(
+        request -> coordinator.followJob(JobSubmission.of(request).toKey(), progress -> {}));
   }
 
   @Test

@@ -40,7 +40,12 @@ public record BatchInput(
     return switch (files.size()) {
       case 0 -> "no input files";
       case 1 -> files.get(0).location().uri();
-      default -> files.size() + " files from " + files.get(0).location();
+      default ->
+          files.size()
+              + " files from "
+              + files.get(0).location()
+              + " to "
+              + files.get(files.size() - 1).location();
     };
   }
 }

@@ -1,0 +1,96 @@
+package dev.stagewrite.cluster.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.maintenance.VersionManager;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documents that the status and job pages render. */
+class StatusPageTest {
+  @TempDir Path directory;
+  private ClusterFixture cluster;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new ClusterFixture(directory);
+    cluster.startCoordinator();
+    cluster.startCoordinator();
+    cluster.startWorker(1);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  private JsonNode fetchDocument(int coordinatorIndex, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.getEndpoints().get(coordinatorIndex).resolve(path))
+            .header("Authorization", "Bearer " + ClusterFixture.READ_TOKEN)
+            .build();
+    return Json.decodeValue(
+        HttpClient.newHttpClient()
+            .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+            .join()
+            .body(),
+        JsonNode.class);
+  }
+
+  private JsonNode fetchProfileFromStandby(String jobId) {
+    return fetchDocument(
+        1, "/job.json?table=" + cluster.getWarehouse().resolve("result") + "&jobId=" + jobId);
+  }
+
+  private void runJob(String jobId, String sql, boolean shouldCommit) {
+    cluster
+        .startJob(
+            new JobSubmission(
+                cluster.createRequest("result", jobId, 1, sql), shouldCommit, InjectedFaults.NONE))
+        .join();
+  }
+
+  @Test
+  void showsOutcomesThatOtherProcessesCaused() throws IOException {
+    List<String> jobIds = List.of("kept", "undone", "staged");
+    jobIds.forEach(jobId -> runJob(jobId, "FROM events", !jobId.equals("staged")));
+    runJob("kept", "FROM events", true);
+    new VersionManager(cluster.getTable("result")).rollBack(1, false);
+    new JobStateMachine(cluster.getTable("result"), "staged").abortJob("by the test");
+
+    JsonNode jobs = fetchDocument(0, "/status.json").path("jobs");
+    assertThat(jobs.findValuesAsText("phase"))
+        .containsExactly("COMMITTED", "ROLLED_BACK", "FAILED");
+    assertThat(jobs.at("/0/progress/stages")).isNotEmpty();
+    assertThat(jobIds.stream().map(jobId -> fetchProfileFromStandby(jobId).path("phase").asText()))
+        .containsExactly("COMMITTED", "ROLLED_BACK", "FAILED");
+
+    Files.move(cluster.getWarehouse().resolve("result").toPath(), directory.resolve("dropped"));
+    assertThat(fetchDocument(0, "/status.json").path("jobs")).isEmpty();
+  }
+
+  @Test
+  void showsCauseOfFailureInPlanning() {
+    assertThatThrownBy(() -> runJob("job", "SELECT missing_column", true))
+        .hasMessageContaining("missing_column");
+
+    assertThat(fetchProfileFromStandby("job").at("/failure/message").asText())
+        .contains("missing_column");
+  }
+}
