@@ -8,4 +8,4 @@ name.
 **Fix.** `copy` records the old name in the table property `stagewrite.former-names` if a check contains it, and that name stays
 bound to the table.
 
-**Test.** `StoredChecksTest.copyRecordsNameThatChecksUse`.
+**Test.** `StoredChecksTest.copyRecordsNameThatChecksUse`, and `InspectionTest.storedCheckFindsCopyUnderAnotherName`.

@@ -210,10 +210,21 @@ public final class TableDropper {
   }
 
   private void deleteMarker() {
-    if (table.getLocation().isLocal()) {
-      listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
+    if (!table.getLocation().isLocal()) {
+      checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
+      return;
     }
-    checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
+    listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
+    // The store's delete would also remove the empty directory above the table.
+    Path root = layout.root().toPath();
+    try {
+      Files.deleteIfExists(layout.getDropMarker().toPath());
+      if (!Files.isSymbolicLink(root) && !root.toFile().delete()) {
+        LOGGER.debug("The directory {} remains", root);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private List<Location> listPrefixes() {

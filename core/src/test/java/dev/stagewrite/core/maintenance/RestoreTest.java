@@ -259,6 +259,19 @@ class RestoreTest {
     assertThat(original.resolve("data/first")).isNotEmptyDirectory();
   }
 
+  @Test
+  void dropKeepsParentDirectory(@TempDir Path directory) {
+    Table table =
+        Table.at(
+            Environment.fromVariables(Map.of()),
+            Location.of(directory.resolve("warehouse/invoices")));
+    appendRow(table, "first");
+
+    new TableDropper(table).dropTable(false);
+
+    assertThat(directory.resolve("warehouse")).isEmptyDirectory();
+  }
+
   private static void appendRow(Table table, String jobId) {
     new JobOpener(table)
         .openJob(

@@ -2,6 +2,7 @@ package dev.stagewrite.query.planner;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.BoundQuery;
@@ -41,6 +42,8 @@ public final class CheckBinder {
     Map<String, List<Column>> schemas = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     schemas.put(PinnedInput.TABLE_NAME, toColumns(schema));
     schemas.put(request.table().getName(), toColumns(schema));
+    head.map(found -> StoredChecks.readFormerNames(found.metadata()))
+        .ifPresent(names -> names.forEach(name -> schemas.put(name, toColumns(schema))));
     Map<String, InputSource> visibleInputs = new HashMap<>(inputs);
     visibleInputs.keySet().removeIf(schemas::containsKey);
     visibleInputs.forEach((name, source) -> schemas.put(name, source.getColumns()));

@@ -8,9 +8,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.TableCopier;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
@@ -299,6 +301,28 @@ class InspectionTest {
             .withMode(WriteMode.APPEND)
             .withProperties(Map.of(key, "")));
     assertThat(verifier.verifyTable(table, null, false).rowCount()).isEqualTo(61);
+  }
+
+  @Test
+  void storedCheckFindsCopyUnderAnotherName() {
+    String check = "SELECT id FROM \"in voices\" GROUP BY id HAVING count(*) > 1";
+    createCheckingCommitter(
+            stageJob(
+                createRequest("first", "SELECT id FROM events")
+                    .withProperties(Map.of("stagewrite.check.unique", check))))
+        .commitJob();
+    Table source = Table.at(environment, table);
+    table = Location.of(root.resolve("restored"));
+    TableCopier.copyTable(source, Table.at(environment, table));
+
+    createCheckingCommitter(
+            stageJob(createRequest("valid", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND)))
+        .commitJob();
+    Job duplicate =
+        stageJob(createRequest("duplicate", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND));
+    assertThatThrownBy(createCheckingCommitter(duplicate)::commitJob)
+        .extracting(failure -> StagewriteException.getCodeOf(failure).getExitCode())
+        .isEqualTo(6);
   }
 
   @Test
