@@ -222,6 +222,12 @@ class CorrectionSafetyTest {
         .isEqualTo(2);
   }
 
+  @Test
+  void committerWithoutCheckerRefusesJobWithChecks() {
+    Job job = openJob(createRequest("SELECT 1 AS id").withChecks(List.of("FROM t")));
+    assertFailure(() -> runJob(job), ErrorCode.INVALID_INPUT, "cannot run");
+  }
+
   private Location createLink() throws IOException {
     return Location.of(Files.createSymbolicLink(directory.resolve("link"), location.toPath()));
   }
