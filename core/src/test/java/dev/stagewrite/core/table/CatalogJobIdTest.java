@@ -6,6 +6,7 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
@@ -117,6 +118,20 @@ class CatalogJobIdTest {
             () -> new JobInspector(table).summarizeJob("job"))) {
       assertFailure(request, ErrorCode.INVALID_INPUT, "earlier table");
     }
+  }
+
+  /** Expected to fail: release 0.2.0 did not record the names of a table. */
+  @Test
+  void knownIssueRenameForgetsJobOfUnrecordedName() {
+    CommitResult result = fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    engine.expireVersion(1);
+    engine.changeTable(table -> table.updateProperties().remove("stagewrite.state-paths").commit());
+    catalog.backend.renameTable(INVOICES, CHARGES);
+    CommitResult actual = openJob(CHARGES, "first", APPEND).state().result();
+
+    assertThatThrownBy(() -> assertThat(actual).isEqualTo(result))
+        .isInstanceOf(AssertionError.class);
   }
 
   private Table openTable(TableIdentifier name) {

@@ -1,0 +1,67 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of catalog tables. Each test states the right result, and expects that to fail. */
+class CatalogKnownIssuesTest {
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
+    fixture.commitJob("base", APPEND, "a");
+  }
+
+  @Test
+  void rollbackThatNoJobRecordedIsKnownAfterExpiry() {
+    fixture.commitJob("undone", APPEND, "b");
+    engine.rollBack(1);
+    engine.appendRow("c");
+    engine.expireVersion(1);
+    engine.expireVersion(2);
+
+    expectFailure(() -> assertThat(fixture.table.loadHead().isRolledBack(2)).isTrue());
+  }
+
+  @Test
+  void storedCheckBindsCommitInFlight() {
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b"));
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            engine.changeTable(
+                table -> table.updateProperties().set("stagewrite.check.late", "FROM t").commit());
+          }
+          return handler.get();
+        };
+    Throwable refusal = catchThrowable(committer::commitJob);
+
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  private static void expectFailure(ThrowingCallable assertion) {
+    assertThatThrownBy(assertion).isInstanceOf(AssertionError.class);
+  }
+}
