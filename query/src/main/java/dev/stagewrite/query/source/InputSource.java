@@ -29,14 +29,7 @@ public interface InputSource {
   /**
    * Returns whether this input is a version of the table at {@code table}, or some of its files.
    */
-  default boolean isTable(TableIdentity table) {
-    return isTable(table.table().getLocation());
-  }
-
-  /** Compares only the text of locations. */
-  default boolean isTable(Location table) {
-    return false;
-  }
+  boolean isTable(TableIdentity table);
 
   /**
    * Refuses any of {@code columnNames} that cannot be read, and returns those of them, and their

@@ -4,6 +4,7 @@ import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -98,7 +99,7 @@ record SyntheticInput(int fileCount, int groupsPerFile, long groupBytes, int run
   }
 
   @Override
-  public boolean isTable(Location table) {
+  public boolean isTable(TableIdentity table) {
     return false;
   }
 
