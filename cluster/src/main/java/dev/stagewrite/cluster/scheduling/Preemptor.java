@@ -83,11 +83,22 @@ final class Preemptor {
                     && (delivery.job.priority < job.priority
                         || (delivery.job.priority == job.priority
                             && hasTimedOut
-                            && nowNanos - delivery.startedAtNanos >= STARVATION_TIMEOUT_NANOS)))
+                            && isPreemptible(delivery, nowNanos))))
         .sorted(
             Comparator.<Delivery>comparingInt(delivery -> requireNonNull(delivery.job).priority)
                 .thenComparingLong(delivery -> nowNanos - delivery.startedAtNanos))
         .toList();
+  }
+
+  /** Each preemption quadruples the time that a batch may run, so that it eventually finishes. */
+  private static boolean isPreemptible(Delivery delivery, long nowNanos) {
+    int preemptionCount =
+        requireNonNull(delivery.job)
+            .share
+            .preemptionCounts
+            .getOrDefault(delivery.assignment.batchIndex(), 0);
+    return nowNanos - delivery.startedAtNanos
+        >= STARVATION_TIMEOUT_NANOS << (2 * Math.min(MAXIMUM_EVICTION_COUNT, preemptionCount));
   }
 
   private void preemptDelivery(JobSchedule job, Delivery victim, long nowNanos) {
@@ -99,6 +110,9 @@ final class Preemptor {
     if (victimJob.share.computingCount == 1 && victimJob.priority == job.priority) {
       victimJob.share.evictionCount =
           Math.min(MAXIMUM_EVICTION_COUNT, victimJob.share.evictionCount + 1);
+    }
+    if (victimJob.priority == job.priority) {
+      victimJob.share.preemptionCounts.merge(victim.assignment.batchIndex(), 1, Integer::sum);
     }
     victimJob.share.preemptedBy = job;
     job.share.preemptedBy = null;

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The slots that one job uses, and those that {@link SlotAllocator} grants to it. */
@@ -31,6 +33,9 @@ final class SlotShare {
 
   /** How often a job of equal priority has preempted its only attempt. */
   int evictionCount;
+
+  /** How often a job of equal priority has preempted a batch, by batch index. */
+  final Map<Integer, Integer> preemptionCounts = new HashMap<>();
 
   boolean hasPreempted;
 

@@ -69,6 +69,29 @@ class SharingTest extends SchedulerFixture {
   }
 
   @Test
+  void letsALongBatchFinishBesideAStreamOfShortJobs() {
+    FakeWorker worker = new FakeWorker(1);
+    addJob("nightly", 1, 0, InjectedFaults.NONE);
+
+    int shortJobCount = 0;
+    int runningSeconds = 0;
+    JobSchedule shortJob = addJob("short-0", 1, 0, InjectedFaults.NONE);
+    for (int second = 0; second < 1800 && runningSeconds < 300; second++) {
+      Assignment running = worker.held.get(0);
+      advanceClock(1000);
+      runningSeconds = running.equals(worker.held.get(0)) ? runningSeconds + 1 : 0;
+      if (listJobIds(worker).get(0).startsWith("short")) {
+        worker.stageOldest(1000);
+        scheduler.removeJob(shortJob, true);
+        shortJob = addJob("short-" + ++shortJobCount, 1, 0, InjectedFaults.NONE);
+      }
+    }
+
+    assertThat(runningSeconds).isEqualTo(300);
+    assertThat(shortJobCount).isPositive();
+  }
+
+  @Test
   void letsTwoJobsOfLongBatchesFinishOnOneSlot() {
     FakeWorker worker = new FakeWorker(1);
     addJob("first", 1, 0, InjectedFaults.NONE);
