@@ -50,9 +50,7 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
         || allowedLocations.stream()
             .noneMatch(
                 allowed -> allowed.equals(target) || allowed.relativize(target).isPresent())) {
-      throw StagewriteException.ofInvalidInput(
-          "Location %s is outside this node's %s: %s",
-          location, ObjectStores.ALLOWED_LOCATIONS_VARIABLE, allowedLocations);
+      throw new LocationNotAllowedException(location, allowedLocations);
     }
   }
 

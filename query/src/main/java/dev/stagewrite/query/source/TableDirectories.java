@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.LocationNotAllowedException;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
@@ -70,6 +71,8 @@ final class TableDirectories {
   private void runProbe(Runnable probe) {
     try {
       probe.run();
+    } catch (LocationNotAllowedException e) {
+      LOGGER.debug("The node may not look for a table above an input", e);
     } catch (StagewriteException e) {
       // The credentials may cover only the input. An outage has another code. Every local ancestor
       // is searchable, so there a failure shows a marker that exists and cannot be read.
