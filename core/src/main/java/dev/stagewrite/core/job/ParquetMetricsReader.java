@@ -49,7 +49,7 @@ final class ParquetMetricsReader {
     this.schema = schema;
     this.footer = readFooter(file);
     Iterator<SchemaElement> elements = footer.schema.iterator();
-    readChildren(elements.next(), elements, false);
+    readChildren(elements.next(), schema.asStruct(), elements, false);
   }
 
   FileMetrics toMetrics(List<@Nullable ByteBuffer> partition) {
@@ -97,20 +97,33 @@ final class ParquetMetricsReader {
   }
 
   private void readChildren(
-      SchemaElement parent, Iterator<SchemaElement> elements, boolean isInRepeatedField) {
+      SchemaElement parent,
+      Type.NestedType parentType,
+      Iterator<SchemaElement> elements,
+      boolean isInRepeatedField) {
     for (int index = 0; index < parent.num_children; index++) {
       SchemaElement element = elements.next();
       boolean isRepeated =
           isInRepeatedField || element.repetition_type == FieldRepetitionType.REPEATED;
-      if (!element.isSetType()) {
-        readChildren(element, elements, isRepeated);
+      // The repeated group that holds a list's element or a map's entries is not a field.
+      if (!element.isSetType()
+          && !element.isSetField_id()
+          && element.repetition_type == FieldRepetitionType.REPEATED
+          && !parentType.isStructType()) {
+        readChildren(element, parentType, elements, true);
         continue;
       }
-      Type type = element.isSetField_id() ? schema.findType(element.field_id) : null;
-      if (type == null || !hasType(element, type)) {
+      Types.NestedField field = element.isSetField_id() ? parentType.field(element.field_id) : null;
+      Type type = field == null ? null : field.type();
+      if (type == null
+          || !(element.isSetType() ? hasType(element, type) : hasGroupType(element, type))) {
         throw StagewriteException.ofInvalidInput(
             "Parquet column '%s' does not have the field id and type of a column of the job. It is %s; expected one of %s",
-            element.name, element, schema.asStruct());
+            element.name, element, parentType);
+      }
+      if (!element.isSetType()) {
+        readChildren(element, type.asNestedType(), elements, isRepeated);
+        continue;
       }
       int leafIndex = nextLeafIndex++;
       if (!isRepeated) {
@@ -170,6 +183,17 @@ final class ParquetMetricsReader {
         ? BigDecimal.valueOf(
             Conversions.<Long>fromByteBuffer(Types.LongType.get(), bound), decimal.scale())
         : Conversions.fromByteBuffer(type, bound);
+  }
+
+  private static boolean hasGroupType(SchemaElement group, Type type) {
+    if (group.converted_type == ConvertedType.LIST
+        || (group.isSetLogicalType() && group.logicalType.isSetLIST())) {
+      return type.isListType();
+    }
+    boolean isMap =
+        group.converted_type == ConvertedType.MAP
+            || (group.isSetLogicalType() && group.logicalType.isSetMAP());
+    return isMap ? type.isMapType() : type.isStructType();
   }
 
   private static boolean hasType(SchemaElement element, Type type) {
