@@ -15,7 +15,7 @@ final class VersionOption {
       description = "The number or tag of a retained version. Default: the current one.")
   private @Nullable String version;
 
-  /** Returns null without the option. A number takes precedence over a tag of digits. */
+  /** Returns null without the option. Refuses digits that name two versions. */
   @Nullable Long resolveVersion(Table table) {
     if (version == null) {
       return null;
@@ -27,6 +27,11 @@ final class VersionOption {
             : null;
     if (version.matches("[0-9]{1,18}")
         && (tagged == null || head.findSnapshot(Long.parseLong(version)).isPresent())) {
+      if (tagged != null && tagged.sequenceNumber() != Long.parseLong(version)) {
+        throw StagewriteException.ofInvalidInput(
+            "--version %s is ambiguous: it is both a version number and a tag of version %d. Give that number, or replace the tag by one with a letter",
+            version, tagged.sequenceNumber());
+      }
       return Long.valueOf(version);
     }
     if (tagged == null) {
