@@ -1,0 +1,1 @@
+"""Drives bin/stagewrite and its nodes as separate processes on loopback ports."""

@@ -1,0 +1,53 @@
+"""Injects faults into one node through LD_PRELOAD, which needs gcc but no privileges."""
+
+import subprocess
+from pathlib import Path
+
+from support.nodes import Node
+from support.scenario import directory, require_setup, wait_until
+
+THREAD_LIMIT_SOURCE = """
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+int pthread_create(void *thread, const void *attributes, void *(*start)(void *), void *argument) {
+  struct stat limit, tasks;
+  if (stat(getenv("THREAD_LIMIT_FILE"), &limit) == 0 && stat("/proc/self/task", &tasks) == 0 && tasks.st_nlink - 2 >= limit.st_size) return EAGAIN;
+  return ((int (*)(void *, const void *, void *(*)(void *), void *)) dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, start, argument);
+}
+"""
+THREAD_LIMIT_PATH = directory / "thread-limit"
+
+
+def compile_library(source: str) -> Path:
+    path = directory / "fault.so"
+    subprocess.run(
+        ["gcc", "-shared", "-fPIC", "-D_GNU_SOURCE", "-xc", "-", "-o", path, "-ldl"],
+        input=source,
+        text=True,
+        check=True,
+    )
+    return path
+
+
+def set_thread_limit(thread_limit: int) -> None:
+    """The size of the file is the limit."""
+    THREAD_LIMIT_PATH.write_bytes(bytes(thread_limit))
+
+
+def restart_with_thread_limit(coordinator: Node) -> None:
+    """Make thread creation fail above set_thread_limit's value, as a container's pids limit does."""
+    coordinator.kill_process()
+    coordinator.environment = {
+        **coordinator.environment,
+        "LD_PRELOAD": str(compile_library(THREAD_LIMIT_SOURCE)),
+        "THREAD_LIMIT_FILE": str(THREAD_LIMIT_PATH),
+    }
+    coordinator.start_process()
+    require_setup(
+        wait_until(
+            lambda: '"active"' in coordinator.send_request("GET", "/_admin/health")[1]
+        ),
+        "the coordinator is not active",
+    )
