@@ -113,7 +113,7 @@ final class TypedGuards {
     }
     if (!plan.findNodes(node -> isCompoundShift(node) && !frameBounds.contains(node)).isEmpty()) {
       throw StagewriteException.ofInvalidInput(
-          "DuckDB can apply the time of an INTERVAL before its months in this form of TIMESTAMPTZ arithmetic; write it as timestamp + interval");
+          "DuckDB can apply the time of an INTERVAL before its months in this form of TIMESTAMPTZ arithmetic; write it as timestamp + interval, outside any lambda");
     }
     if (!plan.findNodes(node -> mayHaveUtcOffset(node) && isConstant(getZoneText(node)))
         .isEmpty()) {

@@ -64,6 +64,10 @@ final class LocalQuery {
 
   /** Runs the query over empty tables. Invalid SQL fails here, before anything is fetched. */
   QueryResult describeResult() {
+    return readEmptyTables(1);
+  }
+
+  private QueryResult readEmptyTables(int rowLimit) {
     return readRows(
         sources.entrySet().stream()
             .map(
@@ -71,11 +75,14 @@ final class LocalQuery {
                     PinnedInput.ofParquet(
                         source.getKey(), source.getValue().getColumns(), List.of()))
             .toList(),
-        1);
+        rowLimit);
   }
 
   /** Returns empty if the query needs files of more than {@code sizeLimitBytes}. */
   Optional<QueryResult> runQuery(Supplier<QueryPlan> planner, int rowLimit, long sizeLimitBytes) {
+    if (isDescribeStatement()) {
+      return Optional.of(readEmptyTables(rowLimit));
+    }
     boolean isAggregate = !describeResult().rows().isEmpty();
     if (sources.values().stream().mapToLong(InputSource::sumSizeBytes).sum()
         > Math.min(sizeLimitBytes, MINIMUM_PRUNED_BYTES)) {
@@ -99,6 +106,13 @@ final class LocalQuery {
     return inputs.stream().mapToLong(PinnedInput::sumSizeBytes).sum() > sizeLimitBytes
         ? Optional.empty()
         : Optional.of(readRows(inputs, rowLimit));
+  }
+
+  /** Returns whether the query reads only the result of DESCRIBE, which needs no rows. */
+  private boolean isDescribeStatement() {
+    JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
+    return query.at("/from_table/show_type").asText().equals("DESCRIBE")
+        && query.findValues("subquery_type").isEmpty();
   }
 
   private void collectScans(Supplier<QueryPlan> planner) {

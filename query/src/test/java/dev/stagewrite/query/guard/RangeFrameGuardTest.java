@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Engine;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,20 @@ class RangeFrameGuardTest {
     try (Engine engine = new Engine(directory, 1)) {
       assertThatThrownBy(() -> EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
           .hasMessageContaining("Use list()");
+    }
+  }
+
+  /** Plain DuckDB omits rows of these frames, but only if its uninitialized hint is unlucky. */
+  @Test
+  void countsFramesOfFewDescendingKeys() {
+    try (Engine engine = new Engine(directory, 1)) {
+      String sql =
+          """
+          SELECT DISTINCT k, count(*) OVER (ORDER BY k DESC NULLS LAST RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+          FROM (SELECT nullif(range % 4, 0) AS k FROM range(10000)) ORDER BY k DESC NULLS LAST""";
+
+      assertThat(engine.query(EngineGuards.rewriteSql(engine, sql), row -> row.getLong(2)))
+          .containsExactly(0L, 2500L, 5000L, 10000L);
     }
   }
 

@@ -2,7 +2,11 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.Inspection;
+import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.QueryPlan;
+import java.util.Collections;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,7 +58,6 @@ class GuardRewritesTest extends GuardedQueryTestBase {
           SELECT count(TRY_CAST(make_timestamp_ns(1700000000000000000 + id) AS TIMESTAMP_S)) FROM t => 72
           SELECT count(*) BETWEEN 16000 AND 20000 FROM (FROM t, range(1000)) WHERE random() < 0.5 AND random() < 0.5 => true
           SELECT count(*) BETWEEN 300 AND 700 FROM (SELECT unnest(range(1000)) FROM t WHERE id = 0) WHERE random() < 0.5 => true
-          SELECT count(*), avg(n) BETWEEN 300000 AND 420000 FROM (FROM range(720000) r(n) WHERE hash(n) % 500 = 0) TABLESAMPLE 400 ROWS => 400|true
           SELECT count(*) FROM t a TABLESAMPLE reservoir(7 ROWS) REPEATABLE (3) WHERE a.id >= 0 => 7
           SELECT count(*) FILTER (status = 'due') FROM (SELECT 0 AS discount, id % 5, CASE WHEN sum(id) > 0 THEN 'due' END AS status FROM t GROUP BY ROLLUP (1, 2)) => 7
           SELECT count(c), count(d), max(g) FROM (SELECT 'EUR' AS c, coalesce(max(nullif(part, part)), 'EUR') AS d, grouping('EUR') AS g FROM t GROUP BY ROLLUP ('EUR')) => 1|2|1
@@ -118,6 +121,28 @@ class GuardRewritesTest extends GuardedQueryTestBase {
                     + ") USING max(id) AS top, count(*) AS n GROUP BY k"),
             1);
     assertThat(plan.stages()).noneMatch(stage -> stage.description().contains("undivided"));
+  }
+
+  /** The mean of 500 uniform values is over six standard deviations above the bound. */
+  @Test
+  void sampleAfterASelectiveFilterIsUniform() {
+    fixture.addInput("events", "SELECT range AS n FROM range(720000)", 1);
+    String sample = "(FROM (FROM events WHERE hash(n) % 500 = 0) USING SAMPLE 25 ROWS)";
+    assertJobRows(
+        "UTC",
+        "SELECT count(*), avg(n) > 290000 FROM ("
+            + String.join(" UNION ALL ", Collections.nCopies(20, sample))
+            + ")",
+        "500|true");
+  }
+
+  @Test
+  void describeNeedsNoFile() {
+    Table table = publishRows(fixture.createRequest("FROM t"));
+    assertThat(
+            new TableQuery(fixture.getEnvironment())
+                .runLocally(Inspection.ofVersion(1, 100).toRequest(table, "DESCRIBE t"), 0))
+        .hasValueSatisfying(result -> assertThat(result.rows()).hasSize(5));
   }
 
   @Test
