@@ -7,11 +7,11 @@ import dev.stagewrite.cli.job.CompactCommand;
 import dev.stagewrite.cli.job.DeleteCommand;
 import dev.stagewrite.cli.job.JobCommand;
 import dev.stagewrite.cli.job.RunCommand;
+import dev.stagewrite.cli.local.CacheLock;
 import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
 import dev.stagewrite.cli.node.StoreCommand;
 import dev.stagewrite.cli.node.WorkerCommand;
-import dev.stagewrite.cli.startup.StartupCache;
 import dev.stagewrite.cli.table.CopyCommand;
 import dev.stagewrite.cli.table.DropCommand;
 import dev.stagewrite.cli.table.ExpireCommand;
@@ -96,7 +96,7 @@ public final class Main {
         /* isJobSubmission= */ arguments.length > 0 && arguments[0].equals("run"));
     // No option has one of these types, which picocli would load by reflection.
     System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
-    StartupCache.retainOwnCache();
+    CacheLock.retainOwnCache();
     System.exit(runCommand(arguments));
   }
 

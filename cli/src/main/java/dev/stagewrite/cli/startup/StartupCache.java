@@ -2,9 +2,9 @@ package dev.stagewrite.cli.startup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.cli.local.CacheLock;
 import dev.stagewrite.cli.local.JvmOptions;
 import dev.stagewrite.cli.startup.ArchiveRecorder.Archive;
-import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.OSInfo;
 
 /**
@@ -37,37 +35,7 @@ public final class StartupCache {
 
   private static final String NATIVE_LIBRARY_PREFIX = "libduckdb_java.so_";
 
-  /** The garbage collector would close an unreferenced channel, which releases its lock. */
-  private static @Nullable FileChannel ownCache;
-
   private StartupCache() {}
-
-  /** Keeps the cache that this process was started from until the process ends. */
-  public static void retainOwnCache() {
-    String directory = System.getProperty(JvmOptions.SNAPPY_DIRECTORY_PROPERTY);
-    if (directory != null) {
-      try {
-        ownCache = FileChannel.open(Path.of(directory, "arguments"));
-        ownCache.lock(0, Long.MAX_VALUE, /* shared= */ true);
-      } catch (IOException e) {
-        // The cache is being prepared, or the directory is not a cache.
-        ownCache = null;
-      }
-    }
-  }
-
-  /** Deletes a cache unless a process {@linkplain #retainOwnCache retains} it. */
-  static void deleteUnusedCache(Path directory) throws IOException {
-    try (FileChannel arguments =
-        FileChannel.open(directory.resolve("arguments"), StandardOpenOption.WRITE)) {
-      if (arguments.tryLock() == null) {
-        return;
-      }
-    } catch (NoSuchFileException e) {
-      // No process starts from an unfinished cache.
-    }
-    ScratchDirectory.deleteRecursively(directory);
-  }
 
   /**
    * Takes the cache directory. Its unused siblings, which belong to earlier builds, are deleted.
@@ -85,7 +53,7 @@ public final class StartupCache {
       System.err.println("Preparing " + directory + " (first use only)");
       try (Stream<Path> siblings = Files.list(parent)) {
         for (Path sibling : siblings.filter(Files::isDirectory).toList()) {
-          deleteUnusedCache(sibling);
+          CacheLock.deleteUnusedCache(sibling);
         }
       }
       Files.createDirectories(directory);

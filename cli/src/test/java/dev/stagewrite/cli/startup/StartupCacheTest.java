@@ -2,6 +2,7 @@ package dev.stagewrite.cli.startup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cli.local.CacheLock;
 import dev.stagewrite.cli.local.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,12 +47,12 @@ class StartupCacheTest {
             .start();
     assertThat(process.getInputStream().read()).isEqualTo('.');
 
-    StartupCache.deleteUnusedCache(cache);
+    CacheLock.deleteUnusedCache(cache);
     assertThat(cache).exists();
 
     process.getOutputStream().close();
     assertThat(process.waitFor()).isZero();
-    StartupCache.deleteUnusedCache(cache);
+    CacheLock.deleteUnusedCache(cache);
     assertThat(cache).doesNotExist();
   }
 
@@ -60,7 +61,7 @@ class StartupCacheTest {
     private CacheUser() {}
 
     public static void main(String[] arguments) throws IOException {
-      StartupCache.retainOwnCache();
+      CacheLock.retainOwnCache();
       System.out.println(".");
       System.in.transferTo(System.out);
     }
