@@ -8,4 +8,4 @@
 
 **Fix.** Both documents are compared with the states and the table's head, and a standby forwards the profile. Partial row counts name their batches, unknown counts are blank, and links resolve against the origin. A failed batch names the range of its files; which of them has the bad value is still not known. Cost: while the list is open, one read for each ended job and table every 2 s.
 
-**Test.** `StatusPageTest` covers the documents. The scripts have no automated test.
+**Test.** `StatusPageTest` covers the documents. `CoordinatorServerTest` renders a page in Chromium, but does not assert these texts or the links.
