@@ -8,5 +8,5 @@
   (`PlanRefusals`, `ParserRefusals`, `GroupingGuards`); docs/engine.md has both tables. Two entries remain: the unnamed rare cases,
   which have no example to guard, and equal intervals in a correlated subquery, whose refusal would also hit ordinary lookups by a
   duration.
-- **Test:** `GuardRewritesTest`, `GuardRefusalsTest`.
+- **Test:** `GuardRewritesTest`, `GuardRefusalsTest`; `EngineGuardsTest` for the sample, whose bias showed only on one thread.
 - **Cost:** A sample with `REPEATABLE` selects other rows than before.

@@ -10,6 +10,7 @@ import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,6 +165,18 @@ class EngineGuardsTest {
       assertThat(queryGuardedRows(engine, sql)).as(sql).isEqualTo(expectedRows);
       assertThat(unguardedRows).as(OBSOLETE_MESSAGE + ": " + sql).isNotEqualTo(expectedRows);
     }
+  }
+
+  /** The mean of 40 uniform values is over seven standard deviations above the bound. */
+  @Test
+  void samplesOneRowUniformly() {
+    String samples =
+        String.join(" UNION ALL ", Collections.nCopies(40, "(FROM t USING SAMPLE 1 ROWS)"));
+    avoidsDefect(
+        "UTC",
+        "CREATE TABLE t AS SELECT range AS n FROM range(200000)",
+        "SELECT avg(n) > 30000 FROM (" + samples + ")",
+        "true");
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.QueryPlan;
-import java.util.Collections;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -121,19 +120,6 @@ class GuardRewritesTest extends GuardedQueryTestBase {
                     + ") USING max(id) AS top, count(*) AS n GROUP BY k"),
             1);
     assertThat(plan.stages()).noneMatch(stage -> stage.description().contains("undivided"));
-  }
-
-  /** The mean of 500 uniform values is over six standard deviations above the bound. */
-  @Test
-  void sampleAfterASelectiveFilterIsUniform() {
-    fixture.addInput("events", "SELECT range AS n FROM range(720000)", 1);
-    String sample = "(FROM (FROM events WHERE hash(n) % 500 = 0) USING SAMPLE 25 ROWS)";
-    assertJobRows(
-        "UTC",
-        "SELECT count(*), avg(n) > 290000 FROM ("
-            + String.join(" UNION ALL ", Collections.nCopies(20, sample))
-            + ")",
-        "500|true");
   }
 
   @Test
