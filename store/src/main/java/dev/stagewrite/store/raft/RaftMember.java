@@ -91,7 +91,7 @@ public final class RaftMember implements AutoCloseable {
             .map(member -> RaftPeer.newBuilder().setId(RaftTransport.toPeerId(member)).build())
             .toList();
     if (peers.size() == 1) {
-      TornLogTail.removePadding(logDirectory);
+      TornLogTail.recoverSegments(currentDirectory);
     }
     VoteFile.resetIfEmpty(currentDirectory);
     // Ratis stores the membership without a checksum, and prefers it to the fixed one given below.

@@ -1,0 +1,91 @@
+package dev.stagewrite.store.raft;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TornLogTailTest {
+  private static final int PADDING_BYTES = 100;
+  @TempDir Path directory;
+  private byte[] intact;
+  private int lastEntryOffset;
+
+  private static byte[] encodeEntry(long index, byte[] payload) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    LogEntryProto.newBuilder()
+        .setTerm(1)
+        .setIndex(index)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(payload)))
+        .build()
+        .writeDelimitedTo(output);
+    CRC32C checksum = new CRC32C();
+    checksum.update(output.toByteArray());
+    output.write(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
+    return output.toByteArray();
+  }
+
+  @BeforeEach
+  void encodeSegment() throws IOException {
+    byte[] payload = "x".repeat(130).getBytes(US_ASCII);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write("RaftLog1".getBytes(US_ASCII));
+    output.write(encodeEntry(0, payload));
+    lastEntryOffset = output.size();
+    // A stored object may itself contain a valid entry.
+    output.write(encodeEntry(1, encodeEntry(2, payload)));
+    intact = output.toByteArray();
+  }
+
+  @Test
+  void refusesEveryFlippedBitAndChangesNothing() throws IOException {
+    for (String name : new String[] {"log_inprogress_0", "log_0-1"}) {
+      Path segment = directory.resolve(name);
+      for (int bit = 0; bit < intact.length * Byte.SIZE; bit++) {
+        byte[] content = Arrays.copyOf(intact, intact.length + PADDING_BYTES);
+        content[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        Files.write(segment, content);
+        assertThatThrownBy(() -> TornLogTail.recoverSegments(directory), "%s bit=%d", name, bit)
+            .hasMessageContaining(segment + " is corrupt");
+        assertThat(segment).hasBinaryContent(content);
+      }
+      Files.delete(segment);
+    }
+  }
+
+  @Test
+  void recoversFromEveryTornAppend() throws IOException {
+    Path segment = directory.resolve("log_inprogress_0");
+    for (int length = lastEntryOffset + 1; length < intact.length; length++) {
+      for (int paddingBytes : new int[] {0, intact.length - length}) {
+        Files.write(segment, Arrays.copyOf(Arrays.copyOf(intact, length), length + paddingBytes));
+        TornLogTail.recoverSegments(directory);
+        assertThat(segment)
+            .as("length=%d", length)
+            .hasBinaryContent(
+                length > intact.length - 4 ? intact : Arrays.copyOf(intact, lastEntryOffset));
+      }
+    }
+  }
+
+  @Test
+  void refusesTruncatedClosedSegment() throws IOException {
+    Files.write(directory.resolve("log_0-1"), Arrays.copyOf(intact, lastEntryOffset));
+    assertThatThrownBy(() -> TornLogTail.recoverSegments(directory))
+        .hasMessageContaining("is corrupt at byte " + lastEntryOffset);
+  }
+}
