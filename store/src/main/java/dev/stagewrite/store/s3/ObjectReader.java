@@ -46,7 +46,12 @@ final class ObjectReader {
     if (Conditions.checkReadConditions(request, entry)) {
       return response.setStatusCode(304).end().map(0L);
     }
-    Optional<Range> requested = parseRange(request.getHeader("range"), entry.sizeBytes());
+    // A date has a resolution of one second, so only an ETag proves that the object is unchanged.
+    String ifRange = request.getHeader("if-range");
+    Optional<Range> requested =
+        ifRange == null || ifRange.equals(entry.etag())
+            ? parseRange(request.getHeader("range"), entry.sizeBytes())
+            : Optional.empty();
     Range range = requested.orElse(new Range(0, entry.sizeBytes()));
     if (requested.isPresent()) {
       response

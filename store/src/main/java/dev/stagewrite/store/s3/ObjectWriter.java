@@ -111,9 +111,6 @@ final class ObjectWriter {
   }
 
   Future<Response> deleteObject(S3Request request) {
-    if (request.getHeader("if-match") != null) {
-      throw createConditionalDeleteException();
-    }
     return faults.deleteKeys(List.of(request.getObjectKey())).map(unused -> Response.ofStatus(204));
   }
 

@@ -195,15 +195,22 @@ final class RequestBody {
       throw S3Error.CONTENT_SHA256_MISMATCH.createException(
           "The body does not match x-amz-content-sha256");
     }
+    if (!checksums.keySet().containsAll(trailers.keySet())) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "The body has the trailers " + trailers.keySet() + ", which x-amz-trailer does not name");
+    }
     Map<String, String> values = new HashMap<>();
     checksums.forEach(
-        (header, checksum) ->
-            values.put(
-                header,
-                verifyDigest(
-                    header,
-                    checksum.finishDigest(),
-                    trailers.getOrDefault(header, request.getHeader(header)))));
+        (header, checksum) -> {
+          byte[] digest = checksum.finishDigest();
+          if (request.getHeader(header) != null) {
+            verifyDigest(header, digest, request.getHeader(header));
+          }
+          values.put(
+              header,
+              verifyDigest(
+                  header, digest, trailers.getOrDefault(header, request.getHeader(header))));
+        });
     if (md5 == null) {
       return new Verified(Conditions.generateEtag(1), values);
     }

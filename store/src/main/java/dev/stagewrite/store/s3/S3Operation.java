@@ -1,6 +1,5 @@
 package dev.stagewrite.store.s3;
 
-import java.util.List;
 import java.util.Set;
 
 /** The S3 operations that the store implements. */
@@ -42,15 +41,6 @@ enum S3Operation {
           "upload-id-marker",
           "max-parts",
           "part-number-marker");
-  // Ignoring one of these would store other bytes, or give less protection, than the client asked
-  // for.
-  private static final List<String> UNSUPPORTED_HEADERS =
-      List.of(
-          "x-amz-copy-source",
-          "x-amz-write-offset-bytes",
-          "x-amz-server-side-encryption",
-          "x-amz-server-side-encryption-customer-algorithm",
-          "x-amz-object-lock-mode");
   private final boolean isWrite;
 
   S3Operation(boolean isWrite) {
@@ -102,14 +92,7 @@ enum S3Operation {
               throw S3Error.NOT_IMPLEMENTED.createException(
                   "The operation '" + route + "' is not implemented");
         };
-    if (operation.isWrite) {
-      for (String name : UNSUPPORTED_HEADERS) {
-        if (request.getHeader(name) != null) {
-          throw S3Error.NOT_IMPLEMENTED.createException(
-              "The header " + name + " is not implemented");
-        }
-      }
-    }
+    RequestHeaders.requireSupported(request, operation);
     return operation;
   }
 }

@@ -8,7 +8,6 @@ import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ final class UploadCompletion {
   private final String uploadId;
   private final Condition condition;
   private final Map<String, String> etagsByPartKey = new LinkedHashMap<>();
+  private final CompletionChecksums checksums;
   private final String etag;
 
   UploadCompletion(KeyValueStore store, Uploads uploads, S3Request request, Buffer content) {
@@ -31,6 +31,7 @@ final class UploadCompletion {
     this.request = request;
     uploadId = Uploads.getUploadId(request);
     condition = Conditions.parseWriteCondition(request);
+    checksums = new CompletionChecksums(request);
     int previousNumber = 0;
     for (Map<String, String> item :
         XmlDocument.parse(content, "CompleteMultipartUpload", "Part", Limits.PART_COUNT).items()) {
@@ -43,16 +44,17 @@ final class UploadCompletion {
       etagsByPartKey.put(
           Keys.formatPartKey(uploadId, partNumber),
           Conditions.quoteEtag(XmlDocument.getRequiredField(item, "ETag").strip()));
+      checksums.addPart(Keys.formatPartKey(uploadId, partNumber), item);
       previousNumber = partNumber;
     }
-    // The ETag is a function of the upload and its parts, so a repeated request recognizes its
-    // result.
+    // The ETag is a function of the upload, its parts and the stated checksums, so a repeated
+    // request recognizes its result.
     etag =
         "\""
             + HexFormat.of()
                 .formatHex(
                     Digest.createMessageDigest("SHA-256")
-                        .digest(etagsByPartKey.toString().getBytes(UTF_8)),
+                        .digest((etagsByPartKey + checksums.formatValues()).getBytes(UTF_8)),
                     0,
                     16)
             + "-"
@@ -94,14 +96,13 @@ final class UploadCompletion {
         .compose(
             results -> {
               List<Entry> parts = results.list();
-              List<Digest> checksums = new ArrayList<>();
-              List<String> checksumHeaders = listObjectChecksums();
-              checksumHeaders.forEach(header -> checksums.add(Digest.ofHeader(header)));
-              ValueWriter writer = store.startWrite(request.getObjectKey(), validateSizes(parts));
+              long sizeBytes = validateSizes(parts);
+              checksums.verifyParts(parts, sizeBytes);
+              ValueWriter writer = store.startWrite(request.getObjectKey(), sizeBytes);
               PartStream stream =
                   new PartStream(
                       data -> {
-                        checksums.forEach(checksum -> checksum.addData(data));
+                        checksums.addData(data);
                         return writer.appendData(data);
                       });
               return stream
@@ -109,15 +110,7 @@ final class UploadCompletion {
                   .map(
                       unused -> {
                         Map<String, String> attributes = new HashMap<>(upload.attributes());
-                        for (int index = 0; index < checksums.size(); index++) {
-                          String header = checksumHeaders.get(index);
-                          attributes.put(
-                              header,
-                              RequestBody.verifyDigest(
-                                  header,
-                                  checksums.get(index).finishDigest(),
-                                  request.getHeader(header)));
-                        }
+                        attributes.putAll(checksums.verifyObject(parts));
                         return attributes;
                       })
                   .onFailure(unused -> writer.discardValue())
@@ -128,20 +121,6 @@ final class UploadCompletion {
               Conditions.requireWritten(outcome);
               return uploads.deleteUpload(upload, uploadId);
             });
-  }
-
-  /**
-   * Returns the headers that state a checksum of the whole object, as opposed to one of part
-   * checksums.
-   */
-  private List<String> listObjectChecksums() {
-    return Digest.CHECKSUM_HEADERS.stream()
-        .filter(
-            header ->
-                request.getHeader(header) != null
-                    && (header.endsWith("crc64nvme")
-                        || "FULL_OBJECT".equals(request.getHeader("x-amz-checksum-type"))))
-        .toList();
   }
 
   private Future<Entry> readPart(String partKey, String partEtag) {
