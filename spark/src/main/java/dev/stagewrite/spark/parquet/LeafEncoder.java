@@ -75,6 +75,12 @@ final class LeafEncoder {
     if (type instanceof NullType) {
       return (parent, ordinal, repetition) -> {};
     }
+    if (columnType instanceof Types.TimestampNanoType) {
+      return (parent, ordinal, repetition) ->
+          writer
+              .startValue(repetition)
+              .appendLong(SparkValues.convertToNanoseconds(parent.getLong(ordinal), columnName));
+    }
     if (type instanceof DecimalType decimal) {
       return createDecimalEncoder(decimal.precision(), decimal.scale());
     }

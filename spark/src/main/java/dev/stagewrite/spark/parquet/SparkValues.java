@@ -3,6 +3,8 @@ package dev.stagewrite.spark.parquet;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.NumberConverter;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -46,6 +48,17 @@ public final class SparkValues {
           columnName, source, columnType);
     }
     return true;
+  }
+
+  /** Converts one of Spark's timestamps for a column in nanoseconds. */
+  public static long convertToNanoseconds(long microseconds, String columnName) {
+    try {
+      return Math.multiplyExact(microseconds, 1000);
+    } catch (ArithmeticException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' has the value %s; expected a timestamp from 1677-09-22 to 2262-04-11, since the column is in nanoseconds",
+          columnName, Instant.EPOCH.plus(microseconds, ChronoUnit.MICROS));
+    }
   }
 
   /** Converts an integer or decimal in Spark's internal representation. */

@@ -56,6 +56,7 @@ final class RowStruct implements StructLike {
           case INTEGER -> Integer.valueOf(((Number) value).intValue());
           case LONG -> Long.valueOf(((Number) value).longValue());
           case DOUBLE -> Double.valueOf(((Number) value).doubleValue());
+          case TIMESTAMP_NANO -> Long.valueOf(SparkValues.convertToNanoseconds((Long) value, name));
           case STRING -> value.toString();
           case BINARY -> ByteBuffer.wrap(((byte[]) value).clone());
           case DECIMAL -> ((Decimal) value).toJavaBigDecimal();
