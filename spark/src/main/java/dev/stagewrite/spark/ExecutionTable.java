@@ -1,5 +1,6 @@
 package dev.stagewrite.spark;
 
+import dev.stagewrite.core.table.TableIdentity;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -48,6 +49,9 @@ final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
   @Override
   public BatchWrite toBatch() {
     return new JobWrite(
-        request.withScans(RunningQuery.listSnapshotIds(request.options().location())), caches);
+        request.withScans(
+            RunningQuery.listSnapshotIds(
+                new TableIdentity(request.table(), request.initialHead()))),
+        caches);
   }
 }

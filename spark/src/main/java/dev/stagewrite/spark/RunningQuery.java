@@ -1,6 +1,8 @@
 package dev.stagewrite.spark;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableIdentity;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -12,6 +14,7 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.datasources.v2.V2TableWriteExec;
+import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the running query's plan, and its scans of one table through Iceberg's Spark runtime. */
@@ -22,12 +25,27 @@ final class RunningQuery {
    * Returns the snapshot id that was current when each scan loaded {@code table}. Must run on the
    * query's thread. A scan behind an RDD or a checkpoint is not part of the plan.
    */
-  static List<String> listSnapshotIds(Location table) {
+  static List<String> listSnapshotIds(TableIdentity table) {
     return findRelations(getExecution().optimizedPlan())
         .map(relation -> relation.table().properties())
-        .filter(properties -> table.uri().equals(properties.get("location")))
+        .filter(properties -> isTableRoot(table, properties.get("location")))
         .flatMap(properties -> Stream.ofNullable(properties.get("current-snapshot-id")))
         .toList();
+  }
+
+  private static boolean isTableRoot(TableIdentity identity, @Nullable String text) {
+    if (text == null) {
+      return false;
+    }
+    Location location;
+    try {
+      location = Location.parse(text);
+    } catch (StagewriteException e) {
+      return false; // The connector writes no table in that file system.
+    }
+    return identity.table().isInCatalog()
+        ? identity.containsLocation(location.resolve("metadata"))
+        : identity.table().getLayout().isRoot(location);
   }
 
   /** Returns the plan of the rows that are being written. Must run on the query's thread. */
