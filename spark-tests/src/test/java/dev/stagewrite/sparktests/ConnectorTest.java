@@ -267,12 +267,13 @@ final class ConnectorTest {
 
   @Test
   void doesNotRunTheQueryOfACommittedJobId() {
-    createWriter(createRows(0, 10).where("assert_true(id < 10) IS NULL"), "append")
-        .option("job-id", "nightly")
-        .save(table.toString());
+    String pointer = table.resolve("metadata/version-hint.text").toString();
+    Dataset<Row> rows =
+        TaskFaults.addFault(
+            createRows(0, 10), context -> assertThat(Path.of(pointer)).doesNotExist());
+    createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
     long fileCount = countFiles(table, ".*");
-    Dataset<Row> failingRows =
-        createRows(0, 10).where("assert_true(id < 0) IS NULL").repartition(3);
+    Dataset<Row> failingRows = rows.repartition(3);
     createWriter(failingRows, "append").option("job-id", "nightly").save(table.toString());
     assertThatThrownBy(
             () ->
@@ -319,8 +320,7 @@ final class ConnectorTest {
         TaskFaults.addFault(
             createRows(0, 30),
             context -> {
-              if (context.partitionId() == 1) {
-                TaskFaults.claimMarker(location + "/paused");
+              if (context.partitionId() == 1 && TaskFaults.claimMarker(location + "/paused")) {
                 waitUntil(() -> Files.exists(Path.of(location, "metadata/version-hint.text")));
               }
             });
@@ -331,9 +331,7 @@ final class ConnectorTest {
         () ->
             Files.exists(table.resolve("paused"))
                 && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
-    createWriter(TaskFaults.addFault(createRows(0, 30), context -> {}).repartition(3), "append")
-        .option("job-id", "nightly")
-        .save(location);
+    createWriter(pausedRows.repartition(3), "append").option("job-id", "nightly").save(location);
     pausedRun.get();
     assertThat(readPointer(table)).startsWith("00001");
     assertRows(createRows(0, 30));

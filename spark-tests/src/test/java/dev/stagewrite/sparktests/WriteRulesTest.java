@@ -8,6 +8,7 @@ import static dev.stagewrite.sparktests.TestSessions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -126,16 +127,28 @@ final class WriteRulesTest {
     List.of("a", "b").forEach(name -> spark.range(3).write().parquet(directory + "/" + name));
     Dataset<Row> rows = spark.read().parquet(directory + "/a");
     appendRows(rows.where("id < 100"), "nightly");
-    appendRows(rows.where("id < 101").repartition(2), "nightly");
+    appendRows(rows.where("id < 100").repartition(2), "nightly");
     for (Dataset<Row> other :
         List.of(
             rows,
+            rows.where("id < 101"),
             rows.where("id > 100"),
             spark.read().parquet(directory + "/b").where("id < 100"))) {
       assertThatThrownBy(() -> appendRows(other, "nightly"))
           .hasMessageContaining("committed by another query");
     }
     assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesAnOutdatedScanOfATableThatIsWrittenThroughALink() throws Exception {
+    appendRows(spark.range(1).toDF(), "a");
+    Dataset<Row> outdatedRows = readTable(spark, table);
+    appendRows(spark.range(1, 2).toDF(), "b");
+    Path link = Files.createSymbolicLink(directory.resolve("link"), table);
+    assertThatThrownBy(() -> createWriter(outdatedRows, "overwrite").save(link.toString()))
+        .hasMessageContaining("reads snapshots");
+    assertThat(readTable(spark, table).count()).isEqualTo(2);
   }
 
   @Test

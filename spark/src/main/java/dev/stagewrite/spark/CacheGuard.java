@@ -2,26 +2,28 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.rdd.RDD;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
 import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.storage.BlockId;
-import org.apache.spark.storage.BlockManagerId;
-import org.apache.spark.storage.BlockManagerMaster;
-import org.apache.spark.storage.RDDBlockId;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * Keeps two computations of a cached partition out of one version.
@@ -56,24 +58,18 @@ final class CacheGuard {
           "OneRowRelation",
           "Range");
 
-  private final BlockManagerMaster blocks = SparkEnv.get().blockManager().master();
   private final List<FilledCache> caches = new ArrayList<>();
-
-  /** For each persisted RDD, the distinct sets of executors that hold one of its partitions. */
-  private final Map<RDD<?>, Set<Set<BlockManagerId>>> replicaSetsByRdd = new HashMap<>();
+  private final List<CacheLocations> locations = new ArrayList<>();
+  private final RddGuard rdds;
 
   /** Spark's statistics of a cached DataFrame count the rows of every computation. */
   private record FilledCache(CachedRDDBuilder builder, long expectedRowCount) {}
 
-  /** Fills the caches that {@code plan} scans, except those that are provably reproducible. */
-  CacheGuard(LogicalPlan plan) {
-    Map<Integer, CachedRDDBuilder> builders = new HashMap<>();
-    for (LogicalPlan operator : PlanNodes.listOperators(plan).toList()) {
-      if (operator instanceof InMemoryRelation scan) {
-        builders.put(scan.cacheBuilder().cachedColumnBuffers().id(), scan.cacheBuilder());
-      }
-    }
-    for (CachedRDDBuilder builder : builders.values()) {
+  /** Fills the caches that {@code query} reads, except those that are provably reproducible. */
+  CacheGuard(SparkSession session, LogicalPlan query) {
+    rdds = new RddGuard(session, query);
+    List<CachedRDDBuilder> builders = listGuardedCaches(session, query);
+    for (CachedRDDBuilder builder : builders) {
       if (!isReproducible(builder.logicalPlan())) {
         long rowCount =
             builder
@@ -85,14 +81,75 @@ final class CacheGuard {
         caches.add(
             new FilledCache(
                 builder, builders.size() > 1 ? rowCount : builder.rowCountStats().sum()));
-        recordLocations(builder.cachedColumnBuffers());
+        locations.add(CacheLocations.readLocations(builder.cachedColumnBuffers()));
       }
     }
-    for (RDD<?> rdd : PlanNodes.listInputRdds(plan, input -> !input.getStorageLevel().isValid())) {
-      if (rdd.getStorageLevel().isValid()) {
-        rdd.count();
-        recordLocations(rdd);
+  }
+
+  /** Returns the caches that the query scans itself, and nested ones that have several scans. */
+  @SuppressWarnings("ReferenceEquality") // Equal builders may hold different rows.
+  private static List<CachedRDDBuilder> listGuardedCaches(SparkSession session, LogicalPlan query) {
+    List<CachedRDDBuilder> outermost =
+        PlanNodes.listOperators(QueryWriter.planQuery(session, query).withCachedData())
+            .filter(InMemoryRelation.class::isInstance)
+            .map(scan -> ((InMemoryRelation) scan).cacheBuilder())
+            .toList();
+    // A builder's equality ignores its state.
+    Set<CachedRDDBuilder> guarded = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<CachedRDDBuilder> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    guarded.addAll(outermost);
+    Deque<CachedRDDBuilder> pending = new ArrayDeque<>(outermost);
+    while (!pending.isEmpty()) {
+      CachedRDDBuilder builder = pending.pop();
+      if (visited.add(builder)) {
+        listScannedCaches(builder.cachedPlan()).forEach(pending::push);
+      } else if (findCache(session, builder.logicalPlan()).orElse(null) == builder) {
+        // Filling a cache that the user has unpersisted would persist it again.
+        guarded.add(builder);
       }
+    }
+    return guarded.stream()
+        .sorted(Comparator.comparingLong(builder -> builder.rowCountStats().id()))
+        .toList();
+  }
+
+  private static Stream<CachedRDDBuilder> listScannedCaches(SparkPlan plan) {
+    if (plan instanceof InMemoryTableScanExec scan) {
+      return Stream.of(scan.relation().cacheBuilder());
+    }
+    if (plan instanceof AdaptiveSparkPlanExec adaptive) {
+      return listScannedCaches(adaptive.inputPlan());
+    }
+    return Stream.concat(asJava(plan.children()).stream(), asJava(plan.subqueries()).stream())
+        .flatMap(CacheGuard::listScannedCaches);
+  }
+
+  private static Optional<CachedRDDBuilder> findCache(SparkSession session, LogicalPlan plan) {
+    return OptionConverters.toJava(
+            session.sharedState().cacheManager().lookupCachedData(session, plan))
+        .map(data -> data.cachedRepresentation().cacheBuilder());
+  }
+
+  /**
+   * Empties those cached DataFrames of {@code query} that are {@code isOutdated}. They stay
+   * registered and get new shuffles.
+   */
+  static void clearCaches(
+      SparkSession session, LogicalPlan query, Predicate<CachedRDDBuilder> isOutdated) {
+    List<LogicalPlan> plans = new ArrayList<>(PlanNodes.listOperators(query).toList());
+    // Inner caches come first, so that an outer one is planned last, and scans them.
+    Collections.reverse(plans);
+    Set<CachedRDDBuilder> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (LogicalPlan plan :
+        plans.stream()
+            .filter(
+                plan ->
+                    findCache(session, plan).filter(visited::add).filter(isOutdated).isPresent())
+            .toList()) {
+      // Spark plans the caches that contain this one newest first, and so without it. That reverses
+      // their order, and the second call connects them again.
+      session.sharedState().cacheManager().recacheByPlan(session, plan);
+      session.sharedState().cacheManager().recacheByPlan(session, plan);
     }
   }
 
@@ -115,33 +172,15 @@ final class CacheGuard {
     };
   }
 
-  private void recordLocations(RDD<?> rdd) {
-    BlockId[] ids =
-        IntStream.range(0, rdd.getNumPartitions())
-            .mapToObj(index -> new RDDBlockId(rdd.id(), index))
-            .toArray(BlockId[]::new);
-    Set<Set<BlockManagerId>> replicaSets = new HashSet<>();
-    asJava(blocks.getLocations(ids))
-        .forEach(replicas -> replicaSets.add(Set.copyOf(asJava(replicas))));
-    replicaSets.remove(Set.of());
-    replicaSetsByRdd.put(rdd, replicaSets);
-  }
-
   /** Throws if a cached partition may have been computed again. */
   void checkCaches() {
+    rdds.checkRdds();
     for (FilledCache cache : caches) {
       if (cache.builder().rowCountStats().sum() > cache.expectedRowCount()) {
         throw new InconsistentInputException("a cached DataFrame");
       }
     }
-    // The statistics miss a computation by a task that failed afterwards, and an RDD has none.
-    Set<BlockManagerId> liveExecutors = asJava(blocks.getMemoryStatus()).keySet();
-    replicaSetsByRdd.forEach(
-        (rdd, replicaSets) -> {
-          if (replicaSets.stream()
-              .anyMatch(replicas -> Collections.disjoint(liveExecutors, replicas))) {
-            throw new InconsistentInputException("the cached RDD " + rdd.id());
-          }
-        });
+    // The statistics miss a computation by a task that failed afterwards.
+    locations.forEach(CacheLocations::checkExecutors);
   }
 }

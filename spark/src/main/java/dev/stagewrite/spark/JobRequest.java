@@ -4,15 +4,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +38,10 @@ record JobRequest(
     StructType schema,
     Optional<TableHead> initialHead,
     QuerySignature signature,
+    String queryDigest,
     List<String> scannedSnapshotIds) {
+  private static final String QUERY_OPTION = "queryDigest";
+
   /**
    * Returns a copy that knows the query's scans of the table. Throws CONFLICT if one of them is out
    * of date, unless the user declared a base version.
@@ -52,7 +60,8 @@ record JobRequest(
             getBaseVersion());
       }
     }
-    return new JobRequest(table, options, mode, schema, initialHead, signature, snapshotIds);
+    return new JobRequest(
+        table, options, mode, schema, initialHead, signature, queryDigest, snapshotIds);
   }
 
   /**
@@ -73,11 +82,32 @@ record JobRequest(
         head);
   }
 
+  /** Returns the version of the ended job. Throws unless it committed this write's query. */
+  long checkCommittedQuery() {
+    String jobId = options.jobId();
+    JobState state = new JobStateMachine(table, jobId).readState().state();
+    long version = Committer.getOutcome(jobId, state).version();
+    Map<String, String> storedOptions = getStoredOptions();
+    if (!state.optionsHash().equals(JobOpener.hashOptions(storedOptions))) {
+      storedOptions.remove(QUERY_OPTION);
+      if (!state.optionsHash().equals(JobOpener.hashOptions(storedOptions))
+          && !state.optionsHash().equals(StateReconciler.UNKNOWN)) {
+        throw StagewriteException.ofInvalidInput(
+            "Job '%s' was already committed by another query or with other options, as version %d. Its operators, literals, local rows, functions, sources, mode, partitioning or columns differ, or cannot be compared. This write published nothing. If that version lacks its rows, give it its own job id",
+            jobId, version);
+      }
+      checkSignature();
+    }
+    // Compares the state with the table, which may have been restored or replaced.
+    new JobOpener(table).openDerivedJob(jobId, storedOptions, head -> defineJob(head, 1));
+    return version;
+  }
+
   /**
-   * Refuses this write if the committed job ran another query. A job of release 0.1.0 has no
-   * signature, and cleanup deletes the plan of an expired version.
+   * Compares a job that has no query digest. A job of release 0.1.0 has no signature either, and
+   * cleanup deletes the plan of an expired version.
    */
-  void checkCommittedQuery() {
+  private void checkSignature() {
     JsonNode stored;
     try {
       stored = Job.load(table, options.jobId()).getPlan().producer().get("query");
@@ -103,7 +133,23 @@ record JobRequest(
    * An unfinished job gets a new plan, which fences its earlier driver.
    */
   JobOpener.OpenedJob openJob(int partitionCount) {
-    Map<String, String> storedOptions =
+    String jobId = options.jobId();
+    Map<String, String> storedOptions = getStoredOptions();
+    Map<String, String> previousOptions = getStoredOptions();
+    // The rerun of an unfinished job may have a corrected query.
+    new JobStateMachine(table, jobId)
+        .findState()
+        .filter(found -> !found.state().hasEnded())
+        .map(found -> Job.load(table, jobId, found.state()).getPlan().options())
+        .ifPresent(
+            found -> previousOptions.compute(QUERY_OPTION, (name, digest) -> found.get(name)));
+    return new JobOpener(table)
+        .restartJob(jobId, previousOptions, storedOptions, head -> defineJob(head, partitionCount));
+  }
+
+  /** The job's state keeps the hash of these options, also after its version has expired. */
+  private Map<String, String> getStoredOptions() {
+    return new HashMap<>(
         Map.of(
             "producer",
             "spark",
@@ -112,25 +158,21 @@ record JobRequest(
             "partitionBy",
             String.join(",", options.partitionBy()),
             "columns",
-            schema.catalogString());
-    return new JobOpener(table)
-        .replanJob(
-            options.jobId(),
-            storedOptions,
-            head ->
-                new JobDefinition(
-                        mode,
-                        assignDefinition(head),
-                        /* readsTable= */ options.baseVersion() != null
-                            || !scannedSnapshotIds.isEmpty(),
-                        /* isDeterministic= */ false,
-                        0,
-                        Json.MAPPER
-                            .createObjectNode()
-                            .put("type", "spark")
-                            .set("query", Json.MAPPER.valueToTree(signature)),
-                        Collections.nCopies(partitionCount, Map.of()),
-                        Map.of())
-                    .withProperties(options.tableProperties()));
+            schema.catalogString(),
+            QUERY_OPTION,
+            queryDigest));
+  }
+
+  private JobDefinition defineJob(Optional<TableHead> head, int partitionCount) {
+    return new JobDefinition(
+            mode,
+            assignDefinition(head),
+            /* readsTable= */ options.baseVersion() != null || !scannedSnapshotIds.isEmpty(),
+            /* isDeterministic= */ false,
+            0,
+            Json.MAPPER.createObjectNode().put("type", "spark"),
+            Collections.nCopies(partitionCount, Map.of()),
+            Map.of())
+        .withProperties(options.tableProperties());
   }
 }

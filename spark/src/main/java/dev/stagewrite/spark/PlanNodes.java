@@ -37,16 +37,22 @@ final class PlanNodes {
         asJava(expression.children()).stream().flatMap(PlanNodes::listSubexpressions));
   }
 
+  /** Returns one RDD for each scan of an RDD. */
+  static Stream<RDD<?>> listScannedRdds(LogicalPlan plan) {
+    return listOperators(plan)
+        .mapMulti(
+            (operator, results) -> {
+              if (operator instanceof LogicalRDD scan) {
+                results.accept(scan.rdd());
+              } else if (operator instanceof ExternalRDD<?> scan) {
+                results.accept(scan.rdd());
+              }
+            });
+  }
+
   /** Returns the RDDs that the plan scans, and the parents of each that {@code isFollowed}. */
   static Set<RDD<?>> listInputRdds(LogicalPlan plan, Predicate<RDD<?>> isFollowed) {
-    Deque<RDD<?>> pending = new ArrayDeque<>();
-    for (LogicalPlan operator : listOperators(plan).toList()) {
-      if (operator instanceof LogicalRDD scan) {
-        pending.push(scan.rdd());
-      } else if (operator instanceof ExternalRDD<?> scan) {
-        pending.push(scan.rdd());
-      }
-    }
+    Deque<RDD<?>> pending = new ArrayDeque<>(listScannedRdds(plan).toList());
     Set<RDD<?>> visited = new LinkedHashSet<>();
     while (!pending.isEmpty()) {
       RDD<?> rdd = pending.pop();

@@ -20,15 +20,16 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /**
- * What every retry of one query shares. It omits literals, seeds, function bodies, generated names
- * and ids, and the order and number of operators, since all of these differ between true retries.
+ * What release 0.2.0 stored of a query, in place of a {@link QueryDigest}. It omits literals,
+ * seeds, function bodies, generated names and ids, and the order and number of operators, since all
+ * of these differ between true retries.
  *
  * @param features the tables, operators and functions that the query uses
  * @param locations for each file source, the longest path that holds all of its paths
  */
 record QuerySignature(List<String> features, List<String> locations) {
   /** Operators that only name or distribute rows. */
-  private static final Set<String> IGNORED_OPERATORS =
+  static final Set<String> IGNORED_OPERATORS =
       Set.of(
           "SubqueryAlias",
           "View",

@@ -2,9 +2,7 @@ package dev.stagewrite.spark;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.JobStateMachine;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,7 +14,6 @@ import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.execution.CacheManager;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -50,8 +47,7 @@ final class QueryWriter {
 
   /** Handles a job that has ended. Throws unless it committed the same query. */
   void skipWrite() {
-    long version = Committer.getOutcome(jobId, request.openJob(1).state()).version();
-    request.checkCommittedQuery();
+    long version = request.checkCommittedQuery();
     LOGGER.warn("job={} was already committed as version {}; nothing is written", jobId, version);
     // A stateful stream commits its state only if the micro-batch is consumed.
     if (PlanNodes.listInputRdds(query, rdd -> true).stream()
@@ -64,6 +60,7 @@ final class QueryWriter {
     // A copy, so that the settings affect no other query of the user's session.
     SparkSession session = ((SparkSession) rows.sparkSession()).cloneSession();
     ShuffleGuard.enableChecksums(session.sessionState().conf());
+    SchedulerHistory.loadHistory(session.sparkContext()); // Starts the recording.
     boolean isCommitted = false;
     try {
       for (int executionCount = 1; !isCommitted; executionCount++) {
@@ -102,13 +99,13 @@ final class QueryWriter {
             e);
       }
       LOGGER.warn("job={} executionCount={} is repeated: {}", jobId, executionCount, reason);
-      clearCaches(session);
+      CacheGuard.clearCaches(session, query, cache -> true);
       return false;
     }
   }
 
   private void executeQuery(SparkSession session) {
-    CacheGuard caches = new CacheGuard(planQuery(session, query).withCachedData());
+    CacheGuard caches = new CacheGuard(session, query);
     DataSourceV2Relation target =
         DataSourceV2Relation.create(
             new ExecutionTable(request, caches), Option.empty(), Option.empty());
@@ -118,7 +115,7 @@ final class QueryWriter {
         .assertCommandExecuted();
   }
 
-  private static QueryExecution planQuery(SparkSession session, LogicalPlan plan) {
+  static QueryExecution planQuery(SparkSession session, LogicalPlan plan) {
     return session.sessionState().executePlan(plan, CommandExecutionMode.ALL());
   }
 
@@ -135,16 +132,6 @@ final class QueryWriter {
   /** An {@code Observation} keeps the partial metrics of the first execution. */
   private boolean hasObservation() {
     return PlanNodes.listOperators(query).anyMatch(CollectMetrics.class::isInstance);
-  }
-
-  /** Empties the query's cached DataFrames, which stay registered and get new shuffles. */
-  private void clearCaches(SparkSession session) {
-    CacheManager manager = session.sharedState().cacheManager();
-    List<LogicalPlan> cachedPlans =
-        PlanNodes.listOperators(query)
-            .filter(plan -> manager.lookupCachedData(session, plan).isDefined())
-            .toList();
-    cachedPlans.forEach(plan -> manager.recacheByPlan(session, plan));
   }
 
   /** Lets cleanup reclaim the files of a job that no rerun can name. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.stagewrite.spark.ShuffleGraph.Readers;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,7 +24,8 @@ import scala.Option;
  * <p>Spark recomputes lost map outputs and reruns only the unfinished readers. If the map is not
  * deterministic, rows are then lost or duplicated. The driver's map output tracker keeps the id of
  * the task that wrote each output, and ids increase in launch order, so they show whether an output
- * was written after its first reader started. See journal/spark-connector.md.
+ * was written after its first reader started. {@link SchedulerHistory} knows the tasks that
+ * finished out of that order. See journal/spark-connector.md.
  */
 final class ShuffleGuard {
 
@@ -38,12 +40,20 @@ final class ShuffleGuard {
    * @param taskId the task that wrote it last
    * @param lostTaskId the last task whose output was lost, or {@code taskId} if none was
    * @param hasChanged whether two of its computations had different checksums
+   * @param replacementOrder the last task that had started when the output of a concurrent attempt
+   *     replaced this one, or -1
    */
-  private record MapOutput(long taskId, long lostTaskId, boolean wasLost, boolean hasChanged) {
-    /** Returns whether no task in the range can have written this output. */
+  private record MapOutput(
+      long taskId, long lostTaskId, boolean wasLost, boolean hasChanged, long replacementOrder) {
+    /** Returns whether the output cannot have been written while the tasks in the range ran. */
     boolean isConstantIn(LongSummaryStatistics taskIds) {
       return lostTaskId < taskIds.getMin()
+          && replacementOrder < taskIds.getMin()
           && (taskId < taskIds.getMin() || taskId > taskIds.getMax());
+    }
+
+    boolean wasRecomputed() {
+      return wasLost || replacementOrder >= 0;
     }
   }
 
@@ -84,7 +94,8 @@ final class ShuffleGuard {
       ShuffleDependency<?, ?, ?> shuffle, Readers readers, long firstWriteTaskId) {
     List<MapOutput> unverifiedOutputs =
         listOutputs(shuffle).stream()
-            .filter(output -> output.hasChanged() || (output.wasLost() && !hasChecksums(shuffle)))
+            .filter(
+                output -> output.hasChanged() || (output.wasRecomputed() && !hasChecksums(shuffle)))
             .toList();
     if (unverifiedOutputs.isEmpty()) {
       return true;
@@ -142,6 +153,7 @@ final class ShuffleGuard {
       return List.of();
     }
     ShuffleStatus status = registered.get();
+    SchedulerHistory history = SchedulerHistory.loadHistory(shuffle.rdd().sparkContext());
     MapStatus[] lost = status.mapStatusesDeleted();
     // The callback holds the read lock of all three collections.
     return status.withMapStatuses(
@@ -154,7 +166,12 @@ final class ShuffleGuard {
                             requireNonNullElse(current[index], lost[index]).mapId(),
                             requireNonNullElse(lost[index], current[index]).mapId(),
                             lost[index] != null,
-                            status.checksumMismatchIndices().contains(index)))
+                            status.checksumMismatchIndices().contains(index),
+                            Stream.of(current[index], lost[index])
+                                .filter(Objects::nonNull)
+                                .mapToLong(output -> history.getReplacementOrder(output.mapId()))
+                                .max()
+                                .orElseThrow()))
                 .toList());
   }
 }

@@ -123,7 +123,10 @@ final class TargetTable implements SupportsWrite {
     boolean isPartitioned =
         !options.partitionBy().isEmpty()
             || head.filter(value -> value.metadata().spec().isPartitioned()).isPresent();
-    if (isDynamic && !isPartitioned && head.filter(TargetTable::hasRows).isPresent()) {
+    if (!hasJobEnded
+        && isDynamic
+        && !isPartitioned
+        && head.filter(TargetTable::hasRows).isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "A dynamic overwrite would replace every row of table %s, which is not partitioned. To replace them, set partitionOverwriteMode=static",
           table.getLocation());
@@ -150,6 +153,7 @@ final class TargetTable implements SupportsWrite {
             rows.schema(),
             head,
             QuerySignature.of(rows.queryExecution().analyzed()),
+            QueryDigest.computeDigest(rows.queryExecution().analyzed()),
             List.of());
     if (hasJobEnded) {
       new QueryWriter(request, rows).skipWrite();

@@ -115,6 +115,16 @@ public final class JobOpener {
    * only reported. It does not depend on the earlier plan, so it also recovers a damaged job.
    */
   public OpenedJob restartJob(String jobId, Map<String, String> options, Planner planner) {
+    return restartJob(jobId, options, options, planner);
+  }
+
+  /** Also restarts an unfinished job that has {@code previousOptions}, and replaces them. */
+  public OpenedJob restartJob(
+      String jobId,
+      Map<String, String> previousOptions,
+      Map<String, String> options,
+      Planner planner) {
+    List<String> acceptedHashes = List.of(hashOptions(previousOptions), hashOptions(options));
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     PlanWriter.WrittenPlan plan = null;
     String replacedPlanId = null;
@@ -127,7 +137,7 @@ public final class JobOpener {
       }
       JobStateMachine.Observation current = stateMachine.resolveState();
       JobState state = current.state();
-      if (state.hasEnded() || !state.optionsHash().equals(hashOptions(options))) {
+      if (state.hasEnded() || !acceptedHashes.contains(state.optionsHash())) {
         return resumeJob(jobId, options, state);
       }
       if (plan != null && plan.id().equals(state.planId())) {
@@ -251,7 +261,8 @@ public final class JobOpener {
         false);
   }
 
-  private static String hashOptions(Map<String, String> options) {
+  /** Returns the {@link JobState#optionsHash} of a job with {@code options}. */
+  public static String hashOptions(Map<String, String> options) {
     return Digests.computeSha256(Json.encodeValue(new TreeMap<>(options)));
   }
 }

@@ -1,0 +1,137 @@
+package dev.stagewrite.sparktests;
+
+import static dev.stagewrite.sparktests.TaskFaults.addFault;
+import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
+import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
+import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.readTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF0;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.storage.RDDBlockId;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Splits a cache by a random flag, and loses one of its partitions between the two halves. */
+final class CacheRecomputationTest {
+  private static SparkSession spark;
+  @TempDir private Path table;
+
+  @BeforeAll
+  static void startSession(@TempDir Path directory) {
+    spark = configureSession("local[1]", directory).getOrCreate();
+  }
+
+  @AfterAll
+  static void stopSession() {
+    spark.stop();
+  }
+
+  @Test
+  void recomputesCachesOfANestedDataFrame() {
+    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
+    Dataset<Row> base =
+        spark
+            .range(0, 2000, 1, 2)
+            .withColumn(
+                "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
+            .cache();
+    base.count();
+    int baseId =
+        Collections.max(
+            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
+    Dataset<Row> flagged = base.where("flag").cache();
+    Dataset<Row> unusedHalf = base.where("flag AND id >= 0").cache();
+    flagged.count();
+    removePartition(baseId);
+    Dataset<Row> others = base.where("NOT flag").cache();
+    assertPublished(flagged.union(others));
+    // A cache that was not in the query must still read the base.
+    assertPublished(unusedHalf.union(others));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rdd", "shuffle", "dataFrame"})
+  void discardsWhatWasDerivedFromALostRddPartition(String kind) {
+    JavaRDD<Row> base = createFlaggedRows();
+    JavaRDD<Row> half = base.filter(row -> row.getBoolean(1));
+    Dataset<Row> flagged =
+        switch (kind) {
+          case "rdd" -> toDataFrame(half.cache());
+          case "shuffle" -> toDataFrame(half.repartition(2));
+          default -> toDataFrame(half).cache();
+        };
+    flagged.count();
+    removePartition(base.id());
+    assertPublished(flagged.union(toDataFrame(base).where("NOT flag")));
+  }
+
+  @Test
+  void repeatsTheWriteAfterAnEviction() {
+    JavaRDD<Row> base = createFlaggedRows();
+    int baseId = base.id();
+    String marker = table.resolve("evicted").toString();
+    Dataset<Row> flagged =
+        addFault(
+            toDataFrame(base).where("flag"),
+            context -> {
+              if (claimMarker(marker)) {
+                removePartition(baseId);
+              }
+            });
+    assertPublished(flagged.union(toDataFrame(base).where("NOT flag")));
+    assertThat(base.getStorageLevel().useDisk()).isTrue();
+  }
+
+  @Test
+  void keepsDerivedRddsWithoutALoss() {
+    JavaRDD<Row> base = createFlaggedRows();
+    JavaRDD<Row> redrawn =
+        base.filter(row -> row.getBoolean(1)).map(row -> drawRow(row.getLong(0))).cache();
+    Dataset<Row> rows = toDataFrame(redrawn).union(toDataFrame(base).where("NOT flag"));
+    List<String> expected = collectSortedJson(rows);
+    assertPublished(rows);
+    assertThat(collectSortedJson(readTable(spark, table))).isEqualTo(expected);
+  }
+
+  private static JavaRDD<Row> createFlaggedRows() {
+    return spark.range(0, 2000, 1, 2).javaRDD().map(CacheRecomputationTest::drawRow).cache();
+  }
+
+  private static Row drawRow(long id) {
+    return RowFactory.create(id, ThreadLocalRandom.current().nextBoolean());
+  }
+
+  private static Dataset<Row> toDataFrame(JavaRDD<Row> rows) {
+    return spark.createDataFrame(rows, StructType.fromDDL("id BIGINT, flag BOOLEAN"));
+  }
+
+  private static void removePartition(int rddId) {
+    SparkEnv.get().blockManager().removeBlock(new RDDBlockId(rddId, 0), true);
+  }
+
+  private void assertPublished(Dataset<Row> query) {
+    createWriter(query, "overwrite").save(table.toString());
+    assertThat(readTable(spark, table).selectExpr("count(*)", "count(DISTINCT id)").first())
+        .hasToString("[2000,2000]");
+  }
+}

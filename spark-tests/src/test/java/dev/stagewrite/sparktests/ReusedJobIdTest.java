@@ -1,0 +1,178 @@
+package dev.stagewrite.sparktests;
+
+import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.readPointer;
+import static dev.stagewrite.sparktests.TestSessions.readTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A retry of a committed job is skipped, and any other query under its id is refused. */
+final class ReusedJobIdTest {
+  private static SparkSession spark;
+  @TempDir private Path table;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startSession(@TempDir Path directory) {
+    spark = configureSession("local[2]", directory).getOrCreate();
+  }
+
+  @AfterAll
+  static void stopSession() {
+    spark.stop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, current_timestamp() AS time, rand() AS x, uuid() AS key, randstr(3) AS text, uniform(0, 9) AS y, shuffle(array(id)) AS ids FROM (SELECT id FROM range(4)) TABLESAMPLE (99 PERCENT) WHERE id = #",
+        "SELECT * FROM VALUES (#, 'a', 1.5, array(1), now()) AS t(id, text, amount, ids, time)",
+        "WITH a AS (SELECT id FROM range(4)) SELECT transform(array(id), x -> x + 1) AS ids, rank() OVER (ORDER BY id) AS rank FROM a WHERE EXISTS (SELECT 1 FROM a AS b WHERE b.id = a.id + #)",
+        "SELECT sum(id) AS total, max(DATE '2027-01-0#') AS day FROM range(4) GROUP BY ROLLUP (id % 2)"
+      })
+  void comparesLiteralsButNotClocksOrSeeds(String sql) {
+    assertOnlyRetryIsSkipped(day -> spark.sql(sql.replace("#", Integer.toString(day))));
+  }
+
+  @Test
+  void comparesLocalRows() {
+    assertOnlyRetryIsSkipped(day -> spark.createDataset(List.of(day), Encoders.INT()).toDF());
+  }
+
+  @Test
+  void comparesRowsOfAParallelizedCollection() {
+    JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+    assertOnlyRetryIsSkipped(
+        day ->
+            spark
+                .createDataset(
+                    context.parallelize(List.of(day)).map(id -> id + 1).rdd(), Encoders.INT())
+                .toDF());
+  }
+
+  @Test
+  void comparesValuesThatAFunctionCaptures() {
+    assertOnlyRetryIsSkipped(
+        day ->
+            spark.range(2).map((MapFunction<Long, Long>) id -> id + day, Encoders.LONG()).toDF());
+  }
+
+  @Test
+  void comparesTheCodeOfFunctions() {
+    List<UDF1<Long, Long>> bodies = List.of(id -> id + 1, id -> id + 2);
+    assertOnlyRetryIsSkipped(
+        day ->
+            spark
+                .range(2)
+                .select(
+                    functions
+                        .udf(bodies.get(day - 1), DataTypes.LongType)
+                        .apply(functions.col("id"))
+                        .as("id")));
+  }
+
+  @Test
+  void comparesEveryPathOfASource() {
+    Stream.of("a1", "b1", "a2", "b2").forEach(this::writeInput);
+    assertOnlyRetryIsSkipped(
+        day -> spark.read().parquet(directory + "/a" + day, directory + "/b" + day));
+  }
+
+  @Test
+  void comparesAGlobButNotItsMatches() {
+    Stream.of("a1", "a2").forEach(this::writeInput);
+    IntFunction<Dataset<Row>> query = day -> spark.read().parquet(directory + "/*" + day);
+    appendRows(query.apply(1));
+    writeInput("b1");
+    assertOnlyRetryIsSkipped(query);
+  }
+
+  @Test
+  void acceptsALaterVersionOfAnIcebergSource() {
+    assertOnlyRetryIsSkipped(
+        day -> {
+          createWriter(spark.range(3).toDF(), "append").save(directory.toString());
+          return readTable(spark, directory).where("id = " + day);
+        });
+  }
+
+  @Test
+  void refusesAnRddThatCannotBeCompared() {
+    appendRows(spark.range(2).toDF().localCheckpoint());
+    assertRefused(spark.range(3).toDF().localCheckpoint());
+  }
+
+  @Test
+  void comparesWithoutThePlan() throws IOException {
+    appendRows(spark.range(1).toDF());
+    // As cleanup does once the version has expired.
+    try (Stream<Path> files = Files.walk(table.resolve("_jobs"))) {
+      for (Path plan :
+          files.filter(file -> file.endsWith("plan") && Files.isRegularFile(file)).toList()) {
+        Files.delete(plan);
+      }
+    }
+    assertOnlyRetryIsSkipped(day -> spark.range(day).toDF());
+  }
+
+  @Test
+  void acceptsACorrectedQueryForAnUnfinishedJob() {
+    assertThatThrownBy(() -> appendRows(spark.range(3).where("assert_true(id < 1) IS NULL").toDF()))
+        .hasStackTraceContaining("is not true");
+    assertOnlyRetryIsSkipped(day -> spark.range(day).toDF());
+  }
+
+  @Test
+  void skipsTheRetryOfADynamicOverwriteThatCreatedItsTable() {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      createWriter(spark.range(3).toDF(), "overwrite")
+          .option("partitionOverwriteMode", "dynamic")
+          .option("job-id", "nightly")
+          .save(table.toString());
+    }
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  private void writeInput(String name) {
+    spark.range(1).write().parquet(directory + "/" + name);
+  }
+
+  private void assertOnlyRetryIsSkipped(IntFunction<Dataset<Row>> queryOfDay) {
+    appendRows(queryOfDay.apply(1));
+    appendRows(queryOfDay.apply(1));
+    assertRefused(queryOfDay.apply(2));
+  }
+
+  private void assertRefused(Dataset<Row> rows) {
+    assertThatThrownBy(() -> appendRows(rows))
+        .hasMessageContainingAll("committed by another query", "version 1");
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  private void appendRows(Dataset<Row> rows) {
+    createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
+  }
+}

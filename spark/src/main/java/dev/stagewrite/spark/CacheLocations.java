@@ -1,0 +1,42 @@
+package dev.stagewrite.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.RDDBlockId;
+
+/**
+ * Where the partitions of a persisted RDD were at one time.
+ *
+ * @param replicaSets the distinct sets of executors that hold one partition
+ * @param isComplete whether every partition was stored
+ */
+record CacheLocations(int rddId, Set<Set<BlockManagerId>> replicaSets, boolean isComplete) {
+  static CacheLocations readLocations(RDD<?> rdd) {
+    BlockId[] ids =
+        IntStream.range(0, rdd.getNumPartitions())
+            .mapToObj(index -> new RDDBlockId(rdd.id(), index))
+            .toArray(BlockId[]::new);
+    Set<Set<BlockManagerId>> replicaSets = new HashSet<>();
+    asJava(SparkEnv.get().blockManager().master().getLocations(ids))
+        .forEach(replicas -> replicaSets.add(Set.copyOf(asJava(replicas))));
+    boolean isComplete = !replicaSets.remove(Set.of());
+    return new CacheLocations(rdd.id(), replicaSets, isComplete);
+  }
+
+  /** Throws if every executor that held one of the partitions is lost. */
+  void checkExecutors() {
+    Set<BlockManagerId> liveExecutors =
+        asJava(SparkEnv.get().blockManager().master().getMemoryStatus()).keySet();
+    if (replicaSets.stream().anyMatch(replicas -> Collections.disjoint(liveExecutors, replicas))) {
+      throw new InconsistentInputException("the cached RDD " + rddId);
+    }
+  }
+}
