@@ -18,9 +18,14 @@ import org.apache.spark.util.collection.unsafe.sort.UnsafeSorterIterator;
  */
 final class RowSorter {
   private static final int INITIAL_CAPACITY = 4096;
+
+  /** The low part of a sort prefix is the row's position, since spill files merge unstably. */
+  private static final long POSITION_LIMIT = 1L << 40;
+
   private final int columnCount;
   private final UnsafeProjection projection;
   private final UnsafeExternalSorter sorter;
+  private long rowCount;
 
   /** Receives a row that is valid only during the call. */
   interface RowConsumer {
@@ -67,7 +72,7 @@ final class RowSorter {
         record.getBaseObject(),
         record.getBaseOffset(),
         record.getSizeInBytes(),
-        partitionIndex,
+        Math.multiplyExact(partitionIndex, POSITION_LIMIT) + rowCount++,
         /* prefixIsNull= */ false);
   }
 
@@ -77,7 +82,7 @@ final class RowSorter {
     while (records.hasNext()) {
       records.loadNext();
       row.pointTo(records.getBaseObject(), records.getBaseOffset(), records.getRecordLength());
-      consumer.acceptRow((int) records.getKeyPrefix(), row);
+      consumer.acceptRow((int) (records.getKeyPrefix() / POSITION_LIMIT), row);
     }
   }
 }
