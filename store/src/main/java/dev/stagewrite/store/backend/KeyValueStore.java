@@ -126,6 +126,9 @@ public interface KeyValueStore extends AutoCloseable {
   /** Deletes keys; a missing key counts as deleted. */
   Future<Void> deleteKeys(List<String> keys);
 
+  /** Deletes a key if it has {@code etag}. */
+  Future<Outcome> deleteVersion(String key, String etag);
+
   /**
    * Returns the first {@code limit} entries with {@code prefix} after {@code startAfter}, in UTF-8
    * byte order. Fewer means the end.

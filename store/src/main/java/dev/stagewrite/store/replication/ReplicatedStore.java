@@ -248,6 +248,12 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
+  public Future<Outcome> deleteVersion(String key, String etag) {
+    return getGroupClient(key)
+        .applyMutation(new Mutation(key, null, new Condition(false, etag)), true);
+  }
+
+  @Override
   public Future<List<Entry>> listEntries(Listing listing) {
     return new MergedListing(
             groupClients.stream().<MergedListing.Group>map(group -> group::listEntries).toList())

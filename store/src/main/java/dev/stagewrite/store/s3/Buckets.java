@@ -1,11 +1,15 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.KeyValueStore.Outcome;
+import dev.stagewrite.store.backend.StoreException;
+import dev.stagewrite.store.backend.WriteHints;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +20,10 @@ final class Buckets {
   private static final String DEFAULT_BUCKET = "warehouse";
 
   private static final long CACHE_MILLIS = 500;
+
+  /** The attribute of a bucket whose deletion has started. A write removes it. */
+  private static final String DELETING = "deleting";
+
   private final KeyValueStore store;
   private final Map<String, Long> confirmedAtNanos = new HashMap<>();
 
@@ -37,8 +45,7 @@ final class Buckets {
         .compose(
             entry -> {
               if (entry.isEmpty()) {
-                throw S3Error.NO_SUCH_BUCKET.createException(
-                    "The bucket '" + bucket + "' does not exist");
+                throw createMissingBucketException(bucket);
               }
               confirmedAtNanos.put(bucket, nowNanos);
               return Future.succeededFuture();
@@ -58,17 +65,66 @@ final class Buckets {
       throw S3Error.ACCESS_DENIED.createException(
           "The bucket '" + DEFAULT_BUCKET + "' cannot be deleted");
     }
-    // Nodes accept writes until their caches expire. If one arrived, the bucket is restored.
+    // An object that is committed after the second listing finds the mark; see confirmWrite.
+    String markEtag = Conditions.generateEtag(1);
     return requireEmpty(bucket)
-        .compose(unused -> store.deleteKeys(List.of(Keys.BUCKET_PREFIX + bucket)))
-        .compose(unused -> Vertx.currentContext().owner().timer(2 * CACHE_MILLIS))
+        .compose(unused -> store.getEntry(Keys.BUCKET_PREFIX + bucket))
+        .map(entry -> entry.orElseThrow(() -> createMissingBucketException(bucket)))
+        .compose(entry -> replaceEntry(entry, markEtag, Map.of(DELETING, "true")))
+        .compose(unused -> requireEmpty(bucket))
+        .compose(unused -> store.deleteVersion(Keys.BUCKET_PREFIX + bucket, markEtag))
         .compose(
-            unused ->
-                requireEmpty(bucket)
-                    .recover(
-                        cause ->
-                            createBucket(bucket).compose(restored -> Future.failedFuture(cause))))
+            outcome -> {
+              if (outcome == Outcome.KEY_MISSING) {
+                throw createMissingBucketException(bucket);
+              }
+              if (outcome == Outcome.CONDITION_FAILED) {
+                throw S3Error.BUCKET_NOT_EMPTY.createException(
+                    "The bucket '" + bucket + "' was written during its deletion");
+              }
+              // Other requests find the bucket until their caches expire.
+              return Vertx.currentContext().owner().timer(2 * CACHE_MILLIS);
+            })
         .map(unused -> Response.ofStatus(204));
+  }
+
+  /**
+   * Must follow the commit of an object with {@code etag}. Cancels a deletion of the bucket that is
+   * in progress. If the bucket is gone, deletes the object and fails with NoSuchBucket.
+   */
+  Future<Void> confirmWrite(S3Request request, String etag) {
+    String bucket = request.getBucket();
+    if (bucket.equals(DEFAULT_BUCKET)) {
+      return Future.succeededFuture();
+    }
+    return store
+        .getEntry(Keys.BUCKET_PREFIX + bucket)
+        .compose(
+            entry -> {
+              if (entry.isEmpty()) {
+                return store
+                    .deleteVersion(request.getObjectKey(), etag)
+                    .compose(unused -> Future.failedFuture(createMissingBucketException(bucket)));
+              }
+              return entry.get().attributes().containsKey(DELETING)
+                  ? replaceEntry(entry.get(), Conditions.generateEtag(1), Map.of())
+                      .compose(
+                          outcome ->
+                              outcome == Outcome.WRITTEN
+                                  ? Future.succeededFuture()
+                                  : confirmWrite(request, etag))
+                  : Future.succeededFuture();
+            });
+  }
+
+  private Future<Outcome> replaceEntry(Entry entry, String etag, Map<String, String> attributes) {
+    return store
+        .startWrite(entry.key(), 0, new WriteHints(CachePolicy.KEEP, true, false))
+        .commitValue(etag, attributes, new Condition(false, entry.etag()));
+  }
+
+  private static StoreException createMissingBucketException(String bucket) {
+    return S3Error.NO_SUCH_BUCKET.createException("The bucket '" + bucket + "' does not exist");
   }
 
   private Future<Void> requireEmpty(String bucket) {

@@ -4,6 +4,7 @@ import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,7 +87,7 @@ final class ObjectReader {
 
   /**
    * A concurrent write can remove the value between the read of its entry and the read of its
-   * bytes.
+   * bytes. Only the locator shows that, since equal bytes have equal ETags.
    */
   private Future<Long> resendIfReplaced(S3Request request, Entry entry, Throwable cause) {
     if (request.getResponse().headWritten() || request.getResponse().closed()) {
@@ -97,7 +98,7 @@ final class ObjectReader {
         .getEntry(entry.key())
         .compose(
             found ->
-                found.isPresent() && found.get().etag().equals(entry.etag())
+                found.isPresent() && Arrays.equals(found.get().locator(), entry.locator())
                     ? Future.failedFuture(cause)
                     : sendIfPresent(request, found));
   }

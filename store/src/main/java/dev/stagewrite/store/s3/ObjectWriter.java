@@ -38,11 +38,16 @@ final class ObjectWriter {
 
   Future<Response> putObject(S3Request request, RequestBody body) {
     return writeValue(
-        request,
-        body,
-        request.getObjectKey(),
-        readStoredHeaders(request),
-        Conditions.parseWriteCondition(request));
+            request,
+            body,
+            request.getObjectKey(),
+            readStoredHeaders(request),
+            Conditions.parseWriteCondition(request))
+        .compose(
+            response ->
+                buckets
+                    .confirmWrite(request, request.getResponse().headers().get("ETag"))
+                    .map(response));
   }
 
   /** Stores a verified body under {@code storeKey}, and sets the response's ETag and checksums. */

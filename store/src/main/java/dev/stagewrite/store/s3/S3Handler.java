@@ -149,7 +149,8 @@ final class S3Handler implements Handler<HttpServerRequest> {
               .readContent()
               .compose(
                   content ->
-                      new UploadCompletion(store, uploads, request, content).completeUpload());
+                      new UploadCompletion(store, uploads, request, content)
+                          .completeUpload(buckets));
       case GET_OBJECT, HEAD_OBJECT ->
           throw new IllegalArgumentException("ObjectReader streams the response of " + operation);
     };

@@ -2,12 +2,14 @@ package dev.stagewrite.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -62,7 +64,7 @@ final class UploadCompletion {
             + "\"";
   }
 
-  Future<Response> completeUpload() {
+  Future<Response> completeUpload(Buckets buckets) {
     return uploads
         .findUpload(request)
         .compose(
@@ -79,6 +81,7 @@ final class UploadCompletion {
                             object.isPresent() && object.get().etag().equals(etag)
                                 ? Future.succeededFuture()
                                 : Future.failedFuture(cause)))
+        .compose(unused -> buckets.confirmWrite(request, etag))
         .map(
             unused ->
                 Response.of(
@@ -107,6 +110,7 @@ final class UploadCompletion {
                       });
               return stream
                   .copyParts(store, parts)
+                  .recover(cause -> explainCopyFailure(parts, cause))
                   .map(
                       unused -> {
                         Map<String, String> attributes = new HashMap<>(upload.attributes());
@@ -121,6 +125,26 @@ final class UploadCompletion {
               Conditions.requireWritten(outcome);
               return uploads.deleteUpload(upload, uploadId);
             });
+  }
+
+  /** A part that was uploaded again or aborted during the copy is not a lost one. */
+  private Future<Void> explainCopyFailure(List<Entry> parts, Throwable cause) {
+    if (!Failures.isLost(cause)) {
+      return Future.failedFuture(cause);
+    }
+    return Future.all(
+            parts.stream()
+                .map(
+                    part ->
+                        readPart(part.key(), part.etag())
+                            .map(current -> Arrays.equals(current.locator(), part.locator())))
+                .toList())
+        .compose(
+            results ->
+                Future.failedFuture(
+                    results.list().contains(false)
+                        ? Failures.createUnavailable("a part was replaced during the completion")
+                        : cause));
   }
 
   private Future<Entry> readPart(String partKey, String partEtag) {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A backend in memory, whose futures complete in a later turn of the event loop. */
@@ -31,6 +32,8 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   final AtomicInteger openWriterCount = new AtomicInteger();
   volatile boolean isReady = true;
   volatile BiFunction<WriteStream<Buffer>, Buffer, Future<Void>> valueSender = WriteStream::end;
+
+  volatile Consumer<String> commitListener = key -> {};
 
   private <T> Future<T> runLater(Supplier<T> action) {
     return Future.future(
@@ -78,6 +81,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
           String etag, Map<String, String> attributes, Condition condition) {
         assertThat((long) value.length()).isEqualTo(sizeBytes);
         openWriterCount.decrementAndGet();
+        commitListener.accept(key);
         return runLater(
             () -> {
               Outcome outcome =
@@ -110,6 +114,20 @@ final class InMemoryKeyValueStore implements KeyValueStore {
         () -> {
           keys.forEach(entries::remove);
           return null;
+        });
+  }
+
+  @Override
+  public Future<Outcome> deleteVersion(String key, String etag) {
+    return runLater(
+        () -> {
+          Outcome outcome =
+              new Condition(false, etag)
+                  .evaluate(entries.containsKey(key) ? entries.get(key).etag() : null);
+          if (outcome == Outcome.WRITTEN) {
+            entries.remove(key);
+          }
+          return outcome;
         });
   }
 
