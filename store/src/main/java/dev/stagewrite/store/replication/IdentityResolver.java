@@ -121,15 +121,15 @@ final class IdentityResolver {
           (isComplete || members.size() > 1)
               && members.stream().map(member -> member.getValue().storeId()).distinct().count()
                   == 1;
-      return members.stream()
-          .filter(
-              member ->
-                  ownTokens.isEmpty()
-                      ? isAgreed
-                      : member.getValue().upgradeTokens().containsAll(ownTokens))
-          .findFirst()
-          .map(member -> joinStore(member.getKey()))
-          .orElseGet(Future::succeededFuture);
+      return joinStore(
+          members.stream()
+              .filter(
+                  member ->
+                      ownTokens.isEmpty()
+                          ? isAgreed
+                          : member.getValue().upgradeTokens().containsAll(ownTokens))
+              .map(Map.Entry::getKey)
+              .toList());
     }
     List<String> tokens = new ArrayList<>(ownTokens);
     reports.values().forEach(report -> tokens.addAll(report.upgradeTokens()));
@@ -156,10 +156,23 @@ final class IdentityResolver {
         .map(content -> Codec.decodeBuffer(content, Report.class));
   }
 
-  private Future<Void> joinStore(int member) {
-    Buffer request = Codec.encodeBuffer(new JoinRequest(topology.nodeIndex(), challenge));
-    return client
-        .callPeer(member, PeerOperation.JOIN_STORE, 0, request)
+  /** Asks every member, since one that has this node's previous address cannot admit it. */
+  private Future<Void> joinStore(List<Integer> members) {
+    if (members.isEmpty()) {
+      return Future.succeededFuture();
+    }
+    JoinRequest request = new JoinRequest(topology.nodeIndex(), challenge);
+    List<Future<Buffer>> responses =
+        members.stream()
+            .map(
+                member ->
+                    client.callPeer(
+                        member, PeerOperation.JOIN_STORE, 0, Codec.encodeBuffer(request)))
+            .toList();
+    return Future.any(responses)
+        .map(
+            unused ->
+                responses.stream().filter(Future::succeeded).findFirst().orElseThrow().result())
         .compose(content -> saveIdentity(Codec.decodeBuffer(content, StoreIdentity.class)));
   }
 
