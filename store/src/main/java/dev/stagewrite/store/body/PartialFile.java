@@ -25,6 +25,7 @@ final class PartialFile implements AutoCloseable {
   private static final int WRITE_BYTES = 128 * 1024;
 
   private final BodyFiles files;
+  private final DataDirectory directory;
   private final BodyId body;
   private final Path path;
   private final FileChannel channel;
@@ -34,21 +35,30 @@ final class PartialFile implements AutoCloseable {
   private @Nullable DirectWriter directWriter;
   private long writtenBytes;
   private long syncedBytes;
+  private long allocatedBytes;
 
   PartialFile(BodyFiles files, DataDirectory directory, BodyId body, WriteHints hints)
       throws IOException {
     this.files = files;
+    this.directory = directory;
     this.body = body;
     checksums = new BlockChecksums(body);
     usesDirectIo = hints.cachePolicy() == CachePolicy.BYPASS && files.supportsDirectIo();
-    directory.requireSpace(body.sizeBytes(), hints.usesReserve());
     path = files.reservePartialFile(body);
     try {
+      directory.allocateSpace(body.sizeBytes(), hints.usesReserve());
+      allocatedBytes = body.sizeBytes();
       channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
+      directory.releaseSpace(allocatedBytes);
       files.deletePartialFile(path);
       throw e;
     }
+  }
+
+  private void releaseSpace(long sizeBytes) {
+    allocatedBytes -= sizeBytes;
+    directory.releaseSpace(sizeBytes);
   }
 
   void writeBytes(ByteBuffer source) throws IOException {
@@ -73,6 +83,7 @@ final class PartialFile implements AutoCloseable {
       writtenBytes +=
           channel.write(source.limit(Math.min(end, source.position() + WRITE_BYTES)), writtenBytes);
     }
+    releaseSpace(valueBytes);
     if (!body.hasSingleCopy() && writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
       syncedBytes = writtenBytes;
@@ -103,6 +114,7 @@ final class PartialFile implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    releaseSpace(allocatedBytes);
     try (channel) {
       if (directWriter != null) {
         directWriter.close();

@@ -10,6 +10,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's locked data directory. */
 public final class DataDirectory implements AutoCloseable {
@@ -22,6 +23,10 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lockChannel;
   private final FileStore fileStore;
   private final FormatFile formatFile;
+
+  /** The bytes that bodies in progress have been granted and have yet to write. */
+  private final AtomicLong allocatedBytes = new AtomicLong();
+
   private volatile StoreIdentity identity;
 
   /** Locks and checks {@code root}, or formats it if it holds no store. */
@@ -76,8 +81,31 @@ public final class DataDirectory implements AutoCloseable {
 
   /** With {@code usesReserve}, the write may take all but the last part of the reserve. */
   public void requireSpace(long sizeBytes, boolean usesReserve) {
+    requireUnallocatedSpace(sizeBytes, usesReserve, allocatedBytes.get());
+  }
+
+  /** Like {@link #requireSpace}, and withholds the bytes from other writes until their release. */
+  public void allocateSpace(long sizeBytes, boolean usesReserve) {
+    long otherBytes;
+    do {
+      otherBytes = allocatedBytes.get();
+      requireUnallocatedSpace(sizeBytes, usesReserve, otherBytes);
+    } while (!allocatedBytes.compareAndSet(otherBytes, otherBytes + sizeBytes));
+  }
+
+  /** Ends the allocation of bytes that have been written or never will be. */
+  public void releaseSpace(long sizeBytes) {
+    allocatedBytes.addAndGet(-sizeBytes);
+  }
+
+  /** Returns how many bytes compactions may write; not positive if the disk is too full. */
+  public long getCompactionBytes() {
+    return getFreeBytes() - allocatedBytes.get() - MINIMUM_FREE_BYTES;
+  }
+
+  private void requireUnallocatedSpace(long sizeBytes, boolean usesReserve, long otherBytes) {
     long requiredBytes = usesReserve ? Math.min(reservedBytes, MINIMUM_FREE_BYTES) : reservedBytes;
-    long freeBytes = getFreeBytes();
+    long freeBytes = getFreeBytes() - otherBytes;
     if (freeBytes - sizeBytes < requiredBytes) {
       throw Failures.createDiskFull(
           "the disk of store node "
@@ -100,7 +128,7 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns whether {@code sizeBytes} are free; false if the file system cannot be queried. */
   public boolean hasFreeBytes(long sizeBytes) {
     try {
-      return getFreeBytes() >= sizeBytes;
+      return getFreeBytes() - allocatedBytes.get() >= sizeBytes;
     } catch (UncheckedIOException e) {
       return false;
     }

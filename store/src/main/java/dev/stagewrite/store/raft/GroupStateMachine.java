@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -36,7 +37,9 @@ final class GroupStateMachine extends BaseStateMachine {
   private final BodyListener bodyListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicInteger outgoingTransferCount = new AtomicInteger();
+  private final AtomicLong compactionLimitBytes = new AtomicLong();
   private final SegmentDirectorySync segmentSync;
+  private volatile LongConsumer applyListener = index -> {};
   private volatile @Nullable GroupState state;
   private volatile @Nullable Throwable failure;
 
@@ -103,6 +106,7 @@ final class GroupStateMachine extends BaseStateMachine {
   }
 
   private Message applyEntry(LogEntryProto entry) {
+    applyListener.accept(entry.getIndex());
     byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
     byte[] response =
         getState()
@@ -117,6 +121,10 @@ final class GroupStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
     try {
+      long limitBytes = compactionLimitBytes.get();
+      if (limitBytes > 0) {
+        getState().database().compactFiles(limitBytes);
+      }
       snapshots.writeSnapshot(getState().database(), applied);
     } catch (IOException | RuntimeException e) {
       reportFailure(e);
@@ -174,6 +182,16 @@ final class GroupStateMachine extends BaseStateMachine {
       bytesSinceSnapshot.set(0);
     }
     return due;
+  }
+
+  /** Makes each snapshot compact the database, if that writes at most {@code limitBytes}. */
+  void setCompactionLimit(long limitBytes) {
+    compactionLimitBytes.set(limitBytes);
+  }
+
+  /** Sets the receiver of each batch's log index, which is called before the batch is applied. */
+  void setApplyListener(LongConsumer listener) {
+    applyListener = listener;
   }
 
   AtomicInteger getOutgoingTransferCount() {

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.backend.Failures;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class LeaderDiskMonitor {
   private final LeaderBalancer balancer;
   private final AtomicInteger fullPollCount = new AtomicInteger();
   private int slowPollCount;
+  private volatile boolean areFollowersFull;
 
   LeaderDiskMonitor(ReplicaEnvironment environment, int groupIndex, LeaderBalancer balancer) {
     this.balancer = balancer;
@@ -30,6 +32,8 @@ final class LeaderDiskMonitor {
 
   /** Is called at every poll, with the statuses of the members that respond. */
   void checkDisk(RaftMember member, Map<Integer, ReplicaStatus> peers) throws IOException {
+    areFollowersFull =
+        !peers.isEmpty() && peers.values().stream().noneMatch(ReplicaStatus::hasSpace);
     slowPollCount = Math.max(0, slowPollCount + (member.isSlowestLeader() ? 1 : -1));
     if (slowPollCount >= POLL_LIMIT) {
       slowPollCount = 0;
@@ -51,6 +55,14 @@ final class LeaderDiskMonitor {
   /** Returns whether a leader with a full disk may yet be replaced. May be called on any thread. */
   boolean canTransferLeadership() {
     return !otherMembers.isEmpty() && fullPollCount.get() < POLL_LIMIT;
+  }
+
+  /** A commit needs a follower's disk too, and followers refuse no entry. */
+  void requireFollowerSpace() {
+    if (areFollowersFull) {
+      throw Failures.createDiskFull(
+          "the disks of the store nodes " + otherMembers + " are full or unreachable");
+    }
   }
 
   private void transferLeadership(RaftMember member, String diskState) throws IOException {

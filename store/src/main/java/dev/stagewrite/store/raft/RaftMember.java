@@ -45,6 +45,7 @@ import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a replica, from opening its log until it is closed or its storage fails. */
 public final class RaftMember implements AutoCloseable {
@@ -64,6 +65,7 @@ public final class RaftMember implements AutoCloseable {
   private final SegmentDirectorySync segmentSync;
   private final ElectionTimer timer = new ElectionTimer();
   private final MessageReceiver receiver;
+  private final @Nullable AppliedIndexFile appliedIndexFile;
   private volatile boolean leaderUnreachable;
 
   RaftMember(
@@ -112,6 +114,10 @@ public final class RaftMember implements AutoCloseable {
             .build();
     division = server.getDivision(groupId);
     receiver = new MessageReceiver(division, stateMachine, gate, timer);
+    appliedIndexFile = peers.size() == 1 ? new AppliedIndexFile(directory) : null;
+    if (appliedIndexFile != null) {
+      stateMachine.setApplyListener(appliedIndexFile::recordIndex);
+    }
   }
 
   /** Loads the snapshot and the log, and throws unless together they hold every entry. */
@@ -127,6 +133,9 @@ public final class RaftMember implements AutoCloseable {
       throw new IOException(
           "the log has the indexes %d to %d, but the snapshot ends at index %d"
               .formatted(logStartIndex, lastEntry.getIndex(), snapshotIndex));
+    }
+    if (appliedIndexFile != null) {
+      appliedIndexFile.requireComplete(lastEntry == null ? snapshotIndex : lastEntry.getIndex());
     }
   }
 
@@ -267,7 +276,7 @@ public final class RaftMember implements AutoCloseable {
                     && timer.getElapsedMillis() < ElectionTrigger.ELECTION_TIMEOUT_MILLIS / 2);
   }
 
-  GroupHealth getHealth() {
+  GroupHealth getHealth(long lagEntryCount) {
     DivisionInfo info = division.getInfo();
     long[] nextIndexes = info.getFollowerNextIndices();
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
@@ -278,7 +287,7 @@ public final class RaftMember implements AutoCloseable {
     return new GroupHealth(
         groupIndex,
         gate.isCaughtUp() ? info.getCurrentRole().name() : Replica.RECOVERING,
-        Math.max(0, backlog));
+        Math.max(lagEntryCount, backlog));
   }
 
   /**
@@ -363,6 +372,23 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
+  void setCompactionLimit(long limitBytes) {
+    stateMachine.setCompactionLimit(limitBytes);
+  }
+
+  long getSnapshotIndex() {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    return snapshot == null ? -1 : snapshot.getIndex();
+  }
+
+  /** Deletes the closed log segments up to {@code lastIndex} that the snapshot covers. */
+  void purgeLog(long lastIndex) throws IOException {
+    long purgedIndex = Math.min(lastIndex, getSnapshotIndex() - 1);
+    if (purgedIndex > division.getRaftLog().getStartIndex()) {
+      RatisInternals.purgeLog(division, purgedIndex);
+    }
+  }
+
   /** Reads the snapshot and the database. Damage fails the replica, which is then replaced. */
   public void scrubStorage() throws IOException {
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
@@ -404,5 +430,8 @@ public final class RaftMember implements AutoCloseable {
     server.close();
     stateMachine.close();
     segmentSync.close();
+    if (appliedIndexFile != null) {
+      appliedIndexFile.close();
+    }
   }
 }

@@ -49,6 +49,16 @@ final class RatisInternals {
     }
   }
 
+  /** Purges the log up to {@code index}. The public method keeps the configured entry count. */
+  static void purgeLog(RaftServer.Division division, long index) throws IOException {
+    try {
+      findMethod(division.getRaftLog(), "purgeImpl", long.class)
+          .invoke(division.getRaftLog(), index);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("cannot purge the log up to index " + index + ": " + e.getCause(), e);
+    }
+  }
+
   private static void stopUpdater(RaftServer.Division division) throws IOException {
     try {
       Object state = findMethod(division, "getState").invoke(division);

@@ -39,6 +39,7 @@ public final class Replica implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final LeaderBalancer balancer;
   private final LeaderDiskMonitor diskMonitor;
+  private final LagMonitor lagMonitor = new LagMonitor();
   private final Thread thread;
   private volatile @Nullable RaftMember member;
   private volatile String unreachableMembers = "{}";
@@ -82,6 +83,11 @@ public final class Replica implements AutoCloseable {
     return diskMonitor.canTransferLeadership();
   }
 
+  /** Throws a 507 failure if every other member that responds has a full disk. */
+  public void requireFollowerSpace() {
+    diskMonitor.requireFollowerSpace();
+  }
+
   /** Returns why this replica has not caught up. */
   public Optional<String> findProblem() {
     RaftMember current = member;
@@ -89,13 +95,13 @@ public final class Replica implements AutoCloseable {
       return Optional.of("the replica is not open: " + closedReason);
     }
     return current.isCaughtUp()
-        ? Optional.empty()
+        ? lagMonitor.findProblem()
         : Optional.of("the replica is recovering; unreachable members: " + unreachableMembers);
   }
 
   public GroupHealth getHealth() {
     return findMember()
-        .map(RaftMember::getHealth)
+        .map(current -> current.getHealth(lagMonitor.getLagEntryCount()))
         .orElse(new GroupHealth(groupIndex, RECOVERING, 0));
   }
 
@@ -179,6 +185,7 @@ public final class Replica implements AutoCloseable {
         current.adoptTerm(Math.max(own.term(), fenceTerm.getAsLong()));
         gate.markFenced();
       }
+      lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
       gate.recordApplied(current.getLastApplied());
       if (gate.isCaughtUp() && own.leaderKnown()) {
         LOGGER.info(
@@ -204,12 +211,15 @@ public final class Replica implements AutoCloseable {
 
   private void superviseMember(RaftMember current, StatusPoller poller, ElectionTrigger trigger)
       throws IOException {
+    SpaceReclaimer reclaimer = new SpaceReclaimer(environment.directory(), otherMembers.size());
     while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
       current.checkStorage();
       ReplicaStatus own = current.getStatus();
       Map<Integer, ReplicaStatus> statuses =
           poller.pollStatuses(own.leaderSilenceMillis() >= ElectionTrigger.ELECTION_TIMEOUT_MILLIS);
       trigger.checkLeader(current, statuses);
+      lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
+      reclaimer.reclaimSpace(current, statuses.values());
       current.compactLog(environment.settings().snapshotIntervalBytes());
       if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));

@@ -40,7 +40,11 @@ final class GroupClient {
   /** Limits a node's idle probes, which would otherwise grow with the number of groups. */
   private static final int GROUPS_PER_PROBE_INTERVAL = 8;
 
-  private record Write(List<Mutation> mutations, boolean usesReserve) {}
+  private record Write(List<Mutation> mutations, boolean usesReserve) {
+    boolean storesNothing() {
+      return mutations.stream().allMatch(mutation -> mutation.entry() == null);
+    }
+  }
 
   private static final Write EMPTY_WRITE = new Write(List.of(), true);
 
@@ -57,7 +61,7 @@ final class GroupClient {
   private final int intervalsPerIdleProbe;
   private long probeIntervalIndex;
 
-  /** While set, writes that may use the reserve share no batch with writes that may not. */
+  /** While set, deletes, writes that may use the reserve and other writes share no batch. */
   private volatile boolean isDiskFull;
 
   GroupClient(
@@ -86,7 +90,10 @@ final class GroupClient {
             context,
             write -> write.mutations().stream().mapToInt(GroupClient::estimateSize).sum(),
             WRITE_BATCH_BYTE_LIMIT,
-            (first, next) -> !isDiskFull || first.usesReserve() == next.usesReserve(),
+            (first, next) ->
+                !isDiskFull
+                    || (first.usesReserve() == next.usesReserve()
+                        && first.storesNothing() == next.storesNothing()),
             this::sendWrites);
   }
 
@@ -141,7 +148,7 @@ final class GroupClient {
               "the key and attributes exceed " + MUTATION_BYTE_LIMIT + " bytes"));
     }
     // The refusal of a batch that it shared with other writes is not final for this write.
-    boolean mayShareBatch = usesReserve && !isDiskFull;
+    boolean mayShareBatch = mutation.entry() == null || (usesReserve && !isDiskFull);
     return writes
         .submitRequest(new Write(List.of(mutation), usesReserve))
         .map(outcomes -> outcomes.get(0))

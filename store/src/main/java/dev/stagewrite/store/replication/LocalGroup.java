@@ -151,11 +151,14 @@ final class LocalGroup implements AutoCloseable {
     // A committed entry that cannot be applied would stop every replica for ever.
     MutationBatch batch = Codec.decodeRequest(content, MutationBatch.class);
     batch.requireValid();
-    try {
-      environment.directory().requireSpace(0, usesReserve);
-    } catch (StoreException e) {
-      // Deletes may use all of the reserve.
-      if (batch.mutations().stream().anyMatch(mutation -> mutation.entry() != null)) {
+    // Deletes may use all of the reserve.
+    if (batch.mutations().stream().anyMatch(mutation -> mutation.entry() != null)) {
+      if (!usesReserve) {
+        replica.requireFollowerSpace();
+      }
+      try {
+        environment.directory().requireSpace(0, usesReserve);
+      } catch (StoreException e) {
         throw replica.canTransferLeadership()
             ? Failures.createUnavailable(String.valueOf(e.getMessage()))
             : e;

@@ -15,11 +15,13 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /**
  * A RocksDB instance that may be closed while other threads use it. It is a disposable copy: every
@@ -101,6 +103,33 @@ public final class Database implements AutoCloseable {
     } finally {
       lock.readLock().unlock();
     }
+  }
+
+  /**
+   * Rewrites the table files without deleted values, if the remaining ones take at most {@code
+   * limitBytes} and three quarters of the files.
+   */
+  public void compactFiles(long limitBytes) {
+    runAction(
+        open -> {
+          try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+            open.flush(flush);
+          }
+          long remainingBytes =
+              Math.min(limitBytes, open.getLongProperty("rocksdb.live-sst-files-size") / 4 * 3);
+          try (RocksIterator iterator = open.newIterator()) {
+            for (iterator.seekToFirst();
+                iterator.isValid() && remainingBytes > 0;
+                iterator.next()) {
+              remainingBytes -= (long) iterator.key().length + iterator.value().length;
+            }
+            iterator.status();
+          }
+          if (remainingBytes > 0) {
+            open.compactRange();
+          }
+          return true;
+        });
   }
 
   /** Writes a durable copy, mostly of hard links, to a directory that does not exist yet. */

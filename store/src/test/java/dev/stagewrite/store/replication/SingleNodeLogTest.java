@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,18 @@ class SingleNodeLogTest {
                 || cluster.getHealth(0).problems().toString().contains(cause));
     assertThat(cluster.getHealth(0).ready()).isFalse();
     cluster.stopNodes(0);
+  }
+
+  @Test
+  void refusesLogThatHasLostItsEnd() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      Path segment = writeLog(cluster);
+      byte[] content = Files.readAllBytes(segment);
+      Files.write(segment, Arrays.copyOf(content, findEntryOffset(content, 5) + 50));
+      assertRefused(cluster, "the log ends at index 4");
+      Files.delete(segment);
+      assertRefused(cluster, "the log ends at index -1");
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.chunk.EventLoops;
+import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerAuthenticator;
@@ -146,6 +147,11 @@ final class TestCluster implements AutoCloseable {
 
   Path getDirectory(int node) {
     return root.resolve("node" + node);
+  }
+
+  DataDirectory getDataDirectory(int node) {
+    return FieldSupport.extraction()
+        .fieldValue("directory", DataDirectory.class, nodes.get(node).store());
   }
 
   void startNodes(int... indexes) throws IOException {
