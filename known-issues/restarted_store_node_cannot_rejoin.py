@@ -4,15 +4,12 @@ It cannot tell whether its disk was rolled back, so it waits for both other memb
 Control: no node is down.
 """
 
-from support.nodes import create_stores, get_s3_status, start_nodes
+from support.nodes import create_stores, get_s3_status, put_object, start_nodes
 from support.scenario import IS_CONTROL, require_setup, wait_until
 
 stores = start_nodes(create_stores(3))
 client = stores[0].create_s3_client(timeout_seconds=5)
-require_setup(
-    wait_until(lambda: get_s3_status(client.put_object, Key="key", Body=b"x") == 200),
-    "the write failed",
-)
+put_object(client, "key", b"x")
 if not IS_CONTROL:
     stores[2].kill_process()
 stores[1].kill_process()

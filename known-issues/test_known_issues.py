@@ -16,7 +16,7 @@ import tomllib
 
 DIRECTORY = Path(__file__).resolve().parent
 ISSUES = tomllib.loads((DIRECTORY / "issues.toml").read_text())
-FAILURE_PATTERNS: dict[str, str] = ISSUES["deterministic"] | ISSUES["races"]
+FAILURE_PATTERNS: dict[str, str] = ISSUES["races"] | ISSUES["deterministic"]
 TIMEOUT_SECONDS = 600
 FIRST_PORT = 11100
 PORTS_PER_SCRIPT = 60

@@ -88,7 +88,8 @@ class Command:
             exit_code = None
         if exit_code == 0:
             return Outcome(0, json.loads(self.output_path.read_text() or "null"), "")
-        error = self.error_path.read_text(errors="replace").strip().rsplit("\n", 1)[-1]
+        lines = self.error_path.read_text(errors="replace").splitlines() or [""]
+        error = next((line for line in lines if line.startswith("{")), lines[-1])
         return Outcome(exit_code, None, error[:600])
 
 

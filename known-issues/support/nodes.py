@@ -21,7 +21,7 @@ from support.commands import (
     Environment,
     build_environment,
 )
-from support.scenario import directory, require_setup, resources, wait_until
+from support.scenario import SetupError, directory, require_setup, resources, wait_until
 
 BUCKET = "warehouse"
 # Scripts that run together get disjoint ranges, below the ephemeral ports.
@@ -130,29 +130,44 @@ def get_s3_status(call: Any, **arguments: object) -> int:
         return 0
 
 
+def create_store(index: int, peer_ports: list[int]) -> Node:
+    """Return one node of a store, which is not started."""
+    peers = ",".join(f"127.0.0.1:{port}" for port in peer_ports)
+    options = ("--peers", peers, "--node-index", index) if len(peer_ports) > 1 else ()
+    return Node(
+        f"store{index}",
+        "store",
+        "--directory",
+        directory / f"store{index}",
+        "--allow-fault-injection",
+        *options,
+    )
+
+
 def create_stores(node_count: int) -> list[Node]:
-    """Return the nodes of one store, which are not started."""
-    peers = ",".join(f"127.0.0.1:{reserve_port()}" for _ in range(node_count))
-    return [
-        Node(
-            f"store{index}",
-            "store",
-            "--directory",
-            directory / f"store{index}",
-            "--allow-fault-injection",
-            *(("--peers", peers, "--node-index", index) if node_count > 1 else ()),
-        )
-        for index in range(node_count)
-    ]
+    peer_ports = [reserve_port() for _ in range(node_count)]
+    return [create_store(index, peer_ports) for index in range(node_count)]
+
+
+def put_object(client: Any, key: str, content: bytes, **arguments: object) -> None:
+    """Store an object for the setup, with retries."""
+    require_setup(
+        wait_until(
+            lambda: (
+                get_s3_status(client.put_object, Key=key, Body=content, **arguments)
+                == 200
+            )
+        ),
+        f"the PUT of {key} failed",
+    )
 
 
 def start_nodes(nodes: list[Node]) -> list[Node]:
     for node in nodes:
         node.start_process()
-    require_setup(
-        wait_until(lambda: all(node.is_ready() for node in nodes)),
-        "the nodes did not become ready",
-    )
+    if not wait_until(lambda: all(node.is_ready() for node in nodes)):
+        logs = [node.log_path.read_text(errors="replace")[-1000:] for node in nodes]
+        raise SetupError("the nodes did not become ready:\n" + "\n".join(logs))
     return nodes
 
 
