@@ -47,7 +47,7 @@ class ClusterSimulationTest {
   static IntStream listSeeds() {
     // The additional seeds have found stalls.
     return IntStream.concat(
-        IntStream.range(0, Integer.getInteger("stagewrite.cluster-seeds", 30)),
+        IntStream.range(0, Integer.getInteger("stagewrite.cluster-seeds", 100)),
         IntStream.of(43, 90, 123, 155, 166, 1090));
   }
 

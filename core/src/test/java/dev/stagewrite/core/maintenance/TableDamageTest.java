@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * must succeed or refuse, no intact file may be deleted, and no job may be published twice.
  */
 class TableDamageTest {
-  private static final int SEED_COUNT = Integer.getInteger("damage.seed-count", 1);
+  private static final int SEED_COUNT = Integer.getInteger("damage.seed-count", 3);
 
   enum Damage {
     TRUNCATE,

@@ -244,6 +244,32 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsMissingBaseFileOnlyAfterConcurrentReplacement() {
+    Event submission = new Event.Submission(TABLE, specifyJob("fourth", WriteMode.COMPACT, 1));
+    Event failure = createFailure(Event.Operation.RUN, "fourth", ErrorCode.OBJECT_CHANGED);
+    Event abort = createFailure(Event.Operation.ABORT, "fourth", ErrorCode.JOB_ABORTED);
+    assertThat(findBrokenPromises(submission, failure, abort))
+        .containsExactly(Promise.DOCUMENTED_ERRORS);
+    assertThat(findBrokenPromises(submission, failure, abort, createRollback(3, 2, 51))).isEmpty();
+    Event requestBeforeThirdJob =
+        new Event.Call(TABLE, Event.Operation.STAGE, "fourth", null, 25, 26, null, null, null);
+    assertThat(findBrokenPromises(submission, failure, abort, requestBeforeThirdJob)).isEmpty();
+  }
+
+  @Test
+  void findsRewriteThatReportsMoreRowsThanItCanCopy() {
+    Event submission = new Event.Submission(TABLE, specifyJob("fourth", WriteMode.COMPACT, 1));
+    long tableRowCount = rows.values().stream().mapToLong(RowDigest::rowCount).sum();
+    for (long rowCount : List.of(tableRowCount, tableRowCount + 1)) {
+      CommitResult result = new CommitResult("fourth", 4, 12, rowCount, 12, 1, null);
+      Event call =
+          new Event.Call(TABLE, Event.Operation.RUN, "fourth", null, 50, 51, result, null, null);
+      assertThat(findBrokenPromises(submission, call))
+          .isEqualTo(rowCount == tableRowCount ? List.of() : List.of(Promise.P2));
+    }
+  }
+
+  @Test
   void findsMissingRows() {
     rows.put(GROUP, RowDigest.ofRow("third"));
     assertThat(findBrokenPromises()).containsExactly(Promise.P5);

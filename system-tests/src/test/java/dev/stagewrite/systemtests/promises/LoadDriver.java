@@ -31,15 +31,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writers, readers and maintenance loops against a cluster, and records their history. Two
- * writers share one table, and a third has its own. Four more, which are optional, run jobs of the
- * other datasets. With {@code STAGEWRITE_CATALOGS}, two more share a table in {@code
- * iceberg://lake/billing}. With {@code -Dstagewrite.spark-class-path}, the Spark connector races
- * the third.
+ * writers share one table, a third has its own, and a fourth has a sorted one, with exchange data
+ * on the workers' disks. Three more, which are optional, run jobs of the other datasets. With
+ * {@code STAGEWRITE_CATALOGS}, two more share a table in {@code iceberg://lake/billing}. With
+ * {@code -Dstagewrite.spark-class-path}, the Spark connector races the third.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
  * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
@@ -98,9 +99,9 @@ public final class LoadDriver implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(TlsSetup.createClientContext(variables))
             .build();
-    List<String> names = new ArrayList<>(List.of("shared", "single"));
+    List<String> names = new ArrayList<>(List.of("shared", "single", SORTED_TABLE_NAME));
     if (hasLargeJobs) {
-      names.addAll(List.of("large", "wide", "exchange", SORTED_TABLE_NAME));
+      names.addAll(List.of("large", "wide", "exchange"));
     }
     if (variables.containsKey(Catalogs.FILE_VARIABLE)) {
       names.add(REST_TABLE_NAME);
@@ -178,6 +179,13 @@ public final class LoadDriver implements AutoCloseable {
         tables.stream()
             .filter(table -> table.equals(tables.get(0)) || table.getTable().isInCatalog());
     return Stream.concat(sharedTables, tables.stream()).toList();
+  }
+
+  Map<Location, Integer> getCommitCountsByTable() {
+    return tables.stream()
+        .collect(
+            Collectors.toMap(
+                table -> table.getTable().getLocation(), TableClients::getCommitCount));
   }
 
   int getCommitCount() {

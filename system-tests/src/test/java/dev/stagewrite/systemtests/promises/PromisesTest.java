@@ -7,6 +7,7 @@ import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.store.s3.FaultSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -207,14 +209,18 @@ class PromisesTest {
 
   /**
    * Waits for more commits than there are writers, so that some job both started and ended
-   * meanwhile.
+   * meanwhile, and for a commit in every table.
    */
   private void awaitCommits() {
     int targetCount = driver.getCommitCount() + driver.getWriterCount() + 1;
+    Set<Map.Entry<Location, Integer>> initialCounts = driver.getCommitCountsByTable().entrySet();
     long startNanos = System.nanoTime();
-    while (driver.getCommitCount() < targetCount) {
+    while (driver.getCommitCount() < targetCount
+        || !Collections.disjoint(initialCounts, driver.getCommitCountsByTable().entrySet())) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .as("time until commitCount=%d, -Dstagewrite.seed=%d", targetCount, seed)
+          .as(
+              "time until commitCount=%d and a commit in every table; counts were %s and are %s, -Dstagewrite.seed=%d",
+              targetCount, initialCounts, driver.getCommitCountsByTable(), seed)
           .isLessThan(PROGRESS_TIMEOUT);
       Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
     }

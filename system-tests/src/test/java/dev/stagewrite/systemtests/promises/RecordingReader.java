@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingReader {
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+  private static final Comparator<Record> SORT_ORDER =
+      Comparator.comparing((Record row) -> (String) row.getField("note"))
+          .thenComparing(row -> (Long) row.getField("amount"), Comparator.reverseOrder());
   private final Table table;
   private final History history;
   private final String readToken;
@@ -220,13 +224,19 @@ final class RecordingReader {
                   .createReaderFunc(
                       fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))
                   .build()) {
-            records.forEach(
-                row ->
-                    groups.merge(
-                        new RowGroup((String) row.getField("job"), (Long) row.getField("region")),
-                        RowDigest.ofRow(
-                            IntStream.range(0, row.size()).mapToObj(row::get).toArray()),
-                        RowDigest::addRows));
+            boolean isSorted = getName().contains(LoadDriver.SORTED_TABLE_NAME);
+            Record previous = null;
+            for (Record row : records) {
+              if (isSorted && previous != null && SORT_ORDER.compare(previous, row) > 0) {
+                throw StagewriteException.of(
+                    ErrorCode.FAILURE, "File %s is not sorted by note, amount DESC", file);
+              }
+              previous = row;
+              groups.merge(
+                  new RowGroup((String) row.getField("job"), (Long) row.getField("region")),
+                  RowDigest.ofRow(IntStream.range(0, row.size()).mapToObj(row::get).toArray()),
+                  RowDigest::addRows);
+            }
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

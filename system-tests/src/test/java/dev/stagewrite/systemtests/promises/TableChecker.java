@@ -287,10 +287,9 @@ final class TableChecker {
       checkRemovedRowCount(call.result());
       long expectedCount =
           rowsByJob.get(call.jobId()).values().stream().mapToLong(RowDigest::rowCount).sum();
-      // The count of a rewrite includes the rows that it copied.
-      if ((jobs.get(call.jobId()).mode().isRewrite()
-              ? call.result().rowCount() < expectedCount
-              : call.result().rowCount() != expectedCount)
+      long copiedRowCount = call.result().rowCount() - expectedCount;
+      if (copiedRowCount < 0
+          || copiedRowCount > countCopyableRows(jobs.get(call.jobId()), call.result().version())
           || !call.result().jobId().equals(call.jobId())) {
         addViolation(
             Promise.P2,
@@ -332,7 +331,9 @@ final class TableChecker {
                               && other.jobId().equals(call.jobId()));
           // Cleanup can delete the base files of a rewrite once a rival has replaced them.
           case OBJECT_CHANGED ->
-              jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).mode().isRewrite();
+              jobs.containsKey(call.jobId())
+                  && jobs.get(call.jobId()).mode().isRewrite()
+                  && hasConcurrentReplacement(call);
           case VERIFICATION_MISMATCH ->
               jobs.containsKey(call.jobId()) && jobs.get(call.jobId()).hasFailingCheck();
           case FRAGMENTS_MISSING -> call.operation() == Event.Operation.COMMIT;
@@ -343,6 +344,53 @@ final class TableChecker {
           Promise.DOCUMENTED_ERRORS,
           call.operation() + " of " + call.jobId() + " failed with " + call.failure());
     }
+  }
+
+  /** The count of a rewrite includes the rows that it copied: at most those that it kept. */
+  private long countCopyableRows(JobSpecification job, long version) {
+    if (!job.mode().isRewrite()) {
+      return 0;
+    }
+    Map<RowGroup, RowDigest> previous = expectedRows.get(getPredecessor(version));
+    if (previous == null) {
+      return Long.MAX_VALUE;
+    }
+    Set<RowGroup> replacedGroups = selectReplacedGroups(job, previous);
+    return previous.entrySet().stream()
+        .filter(entry -> !replacedGroups.contains(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().rowCount())
+        .sum();
+  }
+
+  /**
+   * Returns whether a rollback, or a published job other than an append, can have taken effect
+   * between the first request of {@code failedCall}'s job and that failure.
+   */
+  private boolean hasConcurrentReplacement(Event.Call failedCall) {
+    long startNanos = getFirstStartNanos(failedCall.jobId());
+    Set<String> earlierJobIds =
+        calls.stream()
+            .filter(call -> call.result() != null && call.endNanos() < startNanos)
+            .map(Event.Call::jobId)
+            .collect(Collectors.toSet());
+    return calls.stream()
+        .filter(call -> call.startNanos() < failedCall.endNanos())
+        .anyMatch(
+            call ->
+                call.operation() == Event.Operation.ROLLBACK
+                    ? call.endNanos() > startNanos
+                        && (call.failure() != null || findRollback(call).isPresent())
+                    : versionByJob.containsKey(call.jobId())
+                        && !earlierJobIds.contains(call.jobId())
+                        && jobs.get(call.jobId()).mode() != WriteMode.APPEND);
+  }
+
+  private long getFirstStartNanos(String jobId) {
+    return calls.stream()
+        .filter(call -> jobId.equals(call.jobId()))
+        .mapToLong(Event.Call::startNanos)
+        .min()
+        .orElseThrow();
   }
 
   private void checkRemovedRowCount(CommitResult result) {
