@@ -1,14 +1,11 @@
-"""Injects faults into one node: small disks, and system calls that fail or block."""
+"""Injects faults into one node: system calls that fail or block."""
 
-import os
-import shutil
 import subprocess
-import sys
 from pathlib import Path
 
 from support.commands import Environment
 from support.nodes import Node
-from support.scenario import directory, require_setup, resources, wait_until
+from support.scenario import directory, require_setup, wait_until
 
 THREAD_LIMIT_SOURCE = """
 #include <dlfcn.h>
@@ -53,40 +50,6 @@ def restart_with_thread_limit(coordinator: Node) -> None:
         ),
         "the coordinator is not active",
     )
-
-
-def mount_small_disk(node: Node, size_mebibytes: int) -> None:
-    """Make the node's directory a tmpfs. Call enter_mount_namespace first."""
-    node.directory.mkdir()
-    subprocess.run(
-        [
-            "mount",
-            "-t",
-            "tmpfs",
-            "-o",
-            f"size={size_mebibytes}m",
-            "tmpfs",
-            node.directory,
-        ],
-        check=True,
-    )
-    resources.callback(lambda: subprocess.call(["umount", "--lazy", node.directory]))
-
-
-def enter_mount_namespace() -> None:
-    """Run the script again in a private mount namespace, whose mounts end with it."""
-    if "HAS_MOUNT_NAMESPACE" not in os.environ:
-        resources.close()
-        options = ["--mount"] if os.geteuid() == 0 else ["--mount", "--map-root-user"]
-        os.execvpe(
-            "unshare",
-            ["unshare", *options, sys.executable, "-u", *sys.argv],
-            {**os.environ, "HAS_MOUNT_NAMESPACE": "1"},
-        )
-
-
-def get_free_mebibytes(node: Node) -> int:
-    return shutil.disk_usage(node.directory).free >> 20
 
 
 def inject_library(node: Node, source: str, variables: Environment) -> None:

@@ -10,8 +10,6 @@ from support.nodes import reserve_port
 class PeerProxy:
     def __init__(self, target_port: int) -> None:
         self.port = reserve_port()
-        self.is_blocked = False
-        self.connections: list[socket.socket] = []
         for offset in (0, 1):
             listener = socket.create_server(("127.0.0.1", self.port + offset))
             threading.Thread(
@@ -24,11 +22,10 @@ class PeerProxy:
         while True:
             client = listener.accept()[0]
             server = socket.socket()
-            if self.is_blocked or server.connect_ex(("127.0.0.1", target_port)) != 0:
+            if server.connect_ex(("127.0.0.1", target_port)) != 0:
                 client.close()
                 server.close()
                 continue
-            self.connections += [client, server]
             for source, target in ((client, server), (server, client)):
                 source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(
@@ -42,9 +39,3 @@ class PeerProxy:
                 target.sendall(content)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
-
-    def block_connections(self) -> None:
-        self.is_blocked = True
-        for connection in self.connections:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
