@@ -114,11 +114,22 @@ class CsvMisreadTest extends InputTestBase {
             "a,x,10.25\nb,x,2\nc,x,7.10\nSum,x,19",
             "a,x,10.25\nb,x,2\nc,x,7.10\nall,x,19.35",
             "a,x,1\nb,x,2\nSubtotal,x,3\nc,x,9",
+            "Total Express,x,120.50\nb,x,80.25\nc,x,99.10\nTotal,x,299.85",
+            "a,lump sum,120.50\nb,x,80.25\nc,x,99.10\n,x,299.85",
+            "a,x,100.50\nb,x,-200.25\nc,x,300.10\n,x,200.35",
             "Total,x,3\na,x,1\nb,x,2")) {
       String text = "k,note,v\n" + rows;
       assertInvalid(() -> readRows(text), "total of column 'v'", "t.totals=data");
       assertThat(readRows(text, "totals=data")).hasSize((int) rows.lines().count());
     }
     assertThat(readRows("id,v\n1,1.25\n2,2.50\n3,3.75\n")).hasSize(3);
+    assertThat(readRows("k,v\na,19.99\nb,-19.99\nc,19.99\nd,19.99\n")).hasSize(4);
+  }
+
+  @Test
+  void excludesNumericNullTextFromTotal() {
+    assertInvalid(
+        () -> readRows("k,v\na,120.50\nb,-999\nc,99.10\nTotal,219.60\n", "null=-999"),
+        "total of column 'v'");
   }
 }

@@ -198,11 +198,12 @@ public final class CsvTable implements AutoCloseable {
         row -> {
           boolean isLabelled = CsvTotalDetector.hasLabel(row);
           detectors.forEach(
-              (field, detector) ->
-                  detector.addCell(
-                      row,
-                      field.detector().parseValue(row.cells().get(field.index())),
-                      isLabelled));
+              (field, detector) -> {
+                String text = getText(row, field.index());
+                if (text != null) {
+                  detector.addCell(row, field.detector().parseValue(text), isLabelled);
+                }
+              });
         });
     detectors.values().forEach(CsvTotalDetector::checkOuterRows);
   }

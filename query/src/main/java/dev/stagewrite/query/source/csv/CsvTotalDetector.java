@@ -3,6 +3,7 @@ package dev.stagewrite.query.source.csv;
 import dev.stagewrite.core.StagewriteException;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,10 @@ final class CsvTotalDetector {
   private Sum total = Sum.EMPTY;
 
   private Sum subtotal = Sum.EMPTY;
+
+  /** The sum of the rows below {@link #leadingCandidate}, which may be a total or data. */
+  private Sum totalAfterFirst = Sum.EMPTY;
+
   private @Nullable Candidate leadingCandidate;
   private @Nullable Candidate trailingCandidate;
   private int maximumEmptyCellCount;
@@ -64,12 +69,15 @@ final class CsvTotalDetector {
       return;
     }
     BigDecimal amount = new BigDecimal(value.text());
-    if (isLabelled && (total.approximatesAmount(amount) || subtotal.approximatesAmount(amount))) {
+    if (isLabelled
+        && Stream.of(total, subtotal, totalAfterFirst)
+            .anyMatch(sum -> sum.approximatesAmount(amount))) {
       throw createException(row);
     }
-    if (isLabelled && total.addendCount() == 0 && leadingCandidate == null) {
+    if (leadingCandidate != null) {
+      totalAfterFirst = totalAfterFirst.addAmount(amount);
+    } else if (isLabelled && total.addendCount() == 0) {
       leadingCandidate = new Candidate(row, amount);
-      return;
     }
     int emptyCellCount = row.countEmptyCells();
     trailingCandidate =
@@ -82,10 +90,15 @@ final class CsvTotalDetector {
   }
 
   private boolean isUnlabelledTotal(BigDecimal amount, boolean hasExtraEmptyCell) {
-    return amount.abs().compareTo(total.maximum()) > 0
-        && (total.value().scale() == 0
-            ? total.value().compareTo(amount) == 0
-            : total.approximatesAmount(amount))
+    // An amount that repeats the largest addend after others cancelled out, as in 5, -5, 5, 5, is
+    // data.
+    boolean isExactSum =
+        total.value().compareTo(amount) == 0 && amount.abs().compareTo(total.maximum()) != 0;
+    boolean isRoundedSum =
+        total.value().scale() != 0
+            && amount.abs().compareTo(total.maximum()) > 0
+            && total.approximatesAmount(amount);
+    return (isExactSum || isRoundedSum)
         && ((hasExtraEmptyCell && total.addendCount() > 1)
             || Math.min(total.addendCount(), amount.stripTrailingZeros().precision())
                 >= MINIMUM_EVIDENCE_COUNT);
@@ -93,7 +106,7 @@ final class CsvTotalDetector {
 
   /** Checks the first and the last amount, after all cells were added. */
   void checkOuterRows() {
-    if (leadingCandidate != null && total.approximatesAmount(leadingCandidate.amount())) {
+    if (leadingCandidate != null && totalAfterFirst.approximatesAmount(leadingCandidate.amount())) {
       throw createException(leadingCandidate.row());
     }
     if (trailingCandidate != null) {
