@@ -329,16 +329,31 @@ public final class LocalObjectStore implements ObjectStore {
 
   /** Returns the entries other than lock files. With DESCENDANTS, none is a directory. */
   private static SortedMap<Path, BasicFileAttributes> findEntries(Location prefix, Depth depth) {
+    return findEntries(prefix, depth, /* isHiddenPrefix= */ false);
+  }
+
+  /** No reader takes a hidden file for data, so its undecodable name is omitted, not refused. */
+  private static SortedMap<Path, BasicFileAttributes> findEntries(
+      Location prefix, Depth depth, boolean isHiddenPrefix) {
     SortedMap<Path, BasicFileAttributes> entries = new TreeMap<>();
     access("list", prefix, () -> LocalFiles.listChildren(prefix.toPath()))
         .orElse(Map.of())
         .forEach(
             (path, attributes) -> {
-              if (depth == Depth.DESCENDANTS) {
-                checkDecodable(path);
+              String name = String.valueOf(path.getFileName());
+              boolean isHidden =
+                  isHiddenPrefix
+                      || name.startsWith(".")
+                      || (name.startsWith("_")
+                          && !(attributes.isDirectory() && name.contains("=")));
+              if (depth == Depth.DESCENDANTS && !isDecodable(path)) {
+                if (isHidden) {
+                  return;
+                }
+                throw createUndecodableException(path);
               }
               if (attributes.isDirectory() && depth == Depth.DESCENDANTS) {
-                entries.putAll(findEntries(Location.of(path), depth));
+                entries.putAll(findEntries(Location.of(path), depth, isHidden));
               } else if (!path.endsWith(LOCK_NAME)) {
                 entries.put(path, attributes);
               }
@@ -347,16 +362,12 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   /** The location of such a path names no file, so a listing would take the file for deleted. */
-  private static void checkDecodable(Path path) {
-    String name = String.valueOf(path.getFileName());
+  private static boolean isDecodable(Path path) {
     try {
-      if (path.endsWith(name)) {
-        return;
-      }
+      return path.endsWith(String.valueOf(path.getFileName()));
     } catch (InvalidPathException e) {
-      throw createUndecodableException(path);
+      return false;
     }
-    throw createUndecodableException(path);
   }
 
   private static StagewriteException createUndecodableException(Path path) {

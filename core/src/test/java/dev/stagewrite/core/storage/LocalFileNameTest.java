@@ -23,4 +23,19 @@ class LocalFileNameTest {
         .hasMessageContainingAll(root + "/k", "Rename it");
     assertThat(path).exists();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".k%F6ln.txt", "_k%F6ln/0.parquet", ".trash/k%F6ln.parquet"})
+  void omitsUndecodableHiddenName(String escapedName, @TempDir Path root) throws IOException {
+    Path path = Path.of(URI.create(root.toUri() + escapedName));
+    Files.createDirectories(path.resolveSibling(""));
+    Files.writeString(path, "notes");
+    Path dataPath = Files.writeString(root.resolve("0.parquet"), "rows");
+    assertThat(
+            new LocalObjectStore()
+                .listPage(Location.of(root), ObjectStore.Depth.DESCENDANTS, null)
+                .objects())
+        .extracting(ObjectInfo::location)
+        .containsExactly(Location.of(dataPath));
+  }
 }
