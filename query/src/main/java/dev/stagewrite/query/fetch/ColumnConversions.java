@@ -55,7 +55,8 @@ final class ColumnConversions {
   }
 
   /** Registers {@code field} as a file's representation of the column {@code name}. */
-  FileSelection.CopiedField addField(String name, ParquetField field, DefaultValue defaults) {
+  FileSelection.CopiedField addField(
+      String name, ParquetField field, DefaultValue defaults, boolean isTruncated) {
     SqlType type = requireNonNull(typesByName.get(name));
     FieldNode node = field.node();
     if (node.needsConversion(type, defaults)) {
@@ -63,7 +64,8 @@ final class ColumnConversions {
     }
     List<SchemaElement> elements = node.toElements(ANY_NAME, type);
     elements.get(0).unsetRepetition_type();
-    String copyName = chooseName(name, elements, value -> node.formatValue(value, type, defaults));
+    String copyName =
+        chooseName(name, elements, value -> node.formatValue(value, type, defaults, isTruncated));
     return new FileSelection.CopiedField(field, node.toElements(copyName, type));
   }
 

@@ -69,7 +69,11 @@ final class FileSelector {
               ParquetField field = fieldsByName.get(SqlTypes.foldName(name));
               if (field != null) {
                 fields.add(
-                    conversions.addField(name, adaptField(file, field), input.getDefault(name)));
+                    conversions.addField(
+                        name,
+                        adaptField(file, field),
+                        input.getDefault(name),
+                        input.truncatesColumn(name)));
               } else {
                 generateColumn(file, footer, name).ifPresent(generatedColumns::add);
               }

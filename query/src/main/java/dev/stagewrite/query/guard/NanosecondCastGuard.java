@@ -31,8 +31,16 @@ public final class NanosecondCastGuard {
 
   private NanosecondCastGuard() {}
 
-  /** Returns {@code sql} itself if it has no such cast, or does not bind to {@code inputs}. */
+  /**
+   * Applies {@link TruncatingCasts} too. Returns {@code sql} itself if it has no such cast, or does
+   * not bind to {@code inputs}.
+   */
   public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    return castLocalValues(engine, TruncatingCasts.rewriteSql(engine, sql, inputs), inputs);
+  }
+
+  private static String castLocalValues(
+      Engine engine, String sql, Map<String, List<Column>> inputs) {
     if (engine.isUtc() || !mayHaveNanosecondInstants(sql, inputs)) {
       return sql;
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param filters a conjunction by which row groups are skipped
  * @param fieldMapping matches the files' columns by Iceberg field id; null matches them by name
  * @param credentialSource the catalog table with which a process gets the credentials for the files
+ * @param truncatedColumns the columns whose digits below a microsecond the query drops, so that
+ *     they do not fail the read; null for none
  */
 public record PinnedInput(
     String name,
@@ -27,9 +29,21 @@ public record PinnedInput(
     List<InputFile> files,
     List<InputFilter> filters,
     @Nullable FieldMapping fieldMapping,
-    @Nullable Location credentialSource) {
+    @Nullable Location credentialSource,
+    @Nullable List<String> truncatedColumns) {
   /** The name under which a check or an inspecting query sees its table. */
   public static final String TABLE_NAME = "t";
+
+  /** Describes an input without truncated columns. */
+  public PinnedInput(
+      String name,
+      List<Column> columns,
+      List<InputFile> files,
+      List<InputFilter> filters,
+      @Nullable FieldMapping fieldMapping,
+      @Nullable Location credentialSource) {
+    this(name, columns, files, filters, fieldMapping, credentialSource, null);
+  }
 
   /** Describes an input that each process reads with its own credentials. */
   public PinnedInput(
@@ -68,17 +82,31 @@ public record PinnedInput(
 
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
-    return new PinnedInput(name, columns, otherFiles, filters, fieldMapping, credentialSource);
+    return new PinnedInput(
+        name, columns, otherFiles, filters, fieldMapping, credentialSource, truncatedColumns);
   }
 
   /** Returns the same input with only {@code otherColumns}. */
   public PinnedInput withColumns(List<Column> otherColumns) {
-    return new PinnedInput(name, otherColumns, files, filters, fieldMapping, credentialSource);
+    return new PinnedInput(
+        name, otherColumns, files, filters, fieldMapping, credentialSource, truncatedColumns);
   }
 
   /** Returns the same input with other filters. */
   public PinnedInput withFilters(List<InputFilter> otherFilters) {
-    return new PinnedInput(name, columns, files, otherFilters, fieldMapping, credentialSource);
+    return new PinnedInput(
+        name, columns, files, otherFilters, fieldMapping, credentialSource, truncatedColumns);
+  }
+
+  /** Returns the same input, in which {@code columnNames} are truncated to microseconds. */
+  public PinnedInput withTruncatedColumns(List<String> columnNames) {
+    return new PinnedInput(
+        name, columns, files, filters, fieldMapping, credentialSource, columnNames);
+  }
+
+  /** Returns whether {@code columnName} is one of {@link #truncatedColumns}. */
+  public boolean truncatesColumn(String columnName) {
+    return truncatedColumns != null && truncatedColumns.contains(columnName);
   }
 
   /** Returns the struct of all columns. */

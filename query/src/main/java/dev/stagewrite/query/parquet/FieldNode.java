@@ -203,9 +203,10 @@ public record FieldNode(
   }
 
   /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
-  public String formatValue(String value, SqlType target, DefaultValue defaults) {
+  public String formatValue(
+      String value, SqlType target, DefaultValue defaults, boolean isTruncated) {
     if (leaf != null) {
-      return leaf.formatValue(name, value, target);
+      return leaf.formatValue(name, value, target, isTruncated);
     }
     if (!needsConversion(target, defaults)) {
       return value;
@@ -218,17 +219,21 @@ public record FieldNode(
                   children
                       .get(0)
                       .formatValue(
-                          "item", getChildTarget(0, target), defaults.getChild("element")));
+                          "item",
+                          getChildTarget(0, target),
+                          defaults.getChild("element"),
+                          isTruncated));
       case MAP ->
           "map_from_entries(list_transform(map_entries(%s), lambda item: %s))"
-              .formatted(value, formatStruct("item", target, defaults));
+              .formatted(value, formatStruct("item", target, defaults, isTruncated));
       default ->
           "CASE WHEN %s IS NOT NULL THEN %s END"
-              .formatted(value, formatStruct(value, target, defaults));
+              .formatted(value, formatStruct(value, target, defaults, isTruncated));
     };
   }
 
-  private String formatStruct(String value, SqlType target, DefaultValue defaults) {
+  private String formatStruct(
+      String value, SqlType target, DefaultValue defaults, boolean isTruncated) {
     StringJoiner fields = new StringJoiner(", ", "{", "}");
     for (SqlType.Field field : target.getChildren()) {
       FieldNode child = findChild(field.name());
@@ -239,7 +244,10 @@ public record FieldNode(
               + ": "
               + (child != null
                   ? child.formatValue(
-                      "struct_extract(" + value + ", " + key + ")", field.type(), childDefault)
+                      "struct_extract(" + value + ", " + key + ")",
+                      field.type(),
+                      childDefault,
+                      isTruncated)
                   : childDefault.text() == null ? "NULL" : Sql.quoteLiteral(childDefault.text())));
     }
     return fields.toString();

@@ -152,7 +152,7 @@ public record LeafType(
   }
 
   /** Returns what the writer meant by {@code value} of the copy, castable to {@code target}. */
-  String formatValue(String fieldName, String value, SqlType target) {
+  String formatValue(String fieldName, String value, SqlType target, boolean isTruncated) {
     if (!needsConversion(target)) {
       return value;
     }
@@ -165,7 +165,7 @@ public record LeafType(
       // A cast to an instant would apply the time zone.
       return isInstant(target) ? "(" + local + "::VARCHAR || '+00')" : local;
     }
-    String micros = formatMicros(fieldName, number);
+    String micros = formatMicros(fieldName, number, isTruncated);
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
@@ -201,18 +201,25 @@ public record LeafType(
     return bytes.toString();
   }
 
-  /** The expression fails for a value with digits below a microsecond. */
-  private String formatMicros(String fieldName, String value) {
+  /**
+   * The expression fails for a value with digits below a microsecond, unless {@code isTruncated}.
+   */
+  private String formatMicros(String fieldName, String value, boolean isTruncated) {
     if (annotations.getType() == Type.INT96 && !isNanosecondInt96()) {
       return "epoch_us(" + value + ")";
+    }
+    if (isTruncated && timeScale == NANOS && getKind() != Kind.INTERVAL) {
+      return "((%1$s - (%1$s %% 1000 + 1000) %% 1000) // 1000)".formatted(value);
     }
     String message =
         "Column or field '%s' has a value with digits below a microsecond, which would be lost. %s"
             .formatted(
                 fieldName,
                 isTimestamp()
-                    ? "Cast it to TIMESTAMP or TIMESTAMPTZ in the query to drop them, or pass --property format-version=3 to keep them. If the input's files differ in its unit, rewrite them in one unit"
-                    : "Rewrite the file with microseconds, or with an integer column");
+                    ? "Cast it to TIMESTAMP or TIMESTAMPTZ wherever the query reads it to drop them, or pass --property format-version=3 to keep them. If the input's files differ in its unit, rewrite them in one unit"
+                    : getKind() == Kind.TIME_NS
+                        ? "Cast it to TIME wherever the query reads it to drop them"
+                        : "Rewrite the file with microseconds, or with an integer column");
     return timeScale == NANOS
         ? "(CASE WHEN %1$s %% 1000 <> 0 THEN error(%2$s) ELSE %1$s // 1000 END)"
             .formatted(value, Sql.quoteLiteral(message))

@@ -26,6 +26,7 @@ import dev.stagewrite.query.estimate.InputSampler;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.LongInLists;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
+import dev.stagewrite.query.guard.TruncatingCasts;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
@@ -38,6 +39,7 @@ import dev.stagewrite.query.source.InputLocator;
 import dev.stagewrite.query.source.InputResolver;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.ReadOptions;
+import dev.stagewrite.query.source.TruncatedSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -180,11 +182,13 @@ public final class QueryPlanner {
             locator.withOutputTable(identity),
             engine,
             request.csvOptions(),
-            ReadOptions.ofQuery(keepsNanoseconds, request.sql()));
+            new ReadOptions(keepsNanoseconds, column -> false));
     Map<String, InputSource> sources =
         resolver.openInputs(request.inputs(), request.inputVersions());
     Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
+    TruncatedSource.truncateColumns(
+        sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, original.sql(), inputs));
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     BoundQuery query =

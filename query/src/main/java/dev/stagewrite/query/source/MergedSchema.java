@@ -6,6 +6,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.parquet.FieldNode;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -29,21 +29,24 @@ final class MergedSchema {
 
   private final String inputName;
 
+  /** The stored forms of each column, by its folded name. */
+  private final Map<String, List<StoredColumn>> groups;
+
   /** A column as one or more files store it, and the first of those files. */
   record StoredColumn(FieldNode node, Location file) {}
 
   /**
    * Merges the columns of equal names, ignoring case. A column of {@code submicrosecondNames},
-   * which are folded, keeps its nanoseconds. Any other does only if it satisfies {@code
-   * keepsNanoseconds} and no file has a coarser unit, whose dates may exceed their range.
+   * which are folded, keeps its nanoseconds. Any other does only with {@code keepsNanoseconds}, and
+   * if no file has a coarser unit, whose dates may exceed their range.
    */
   MergedSchema(
       String inputName,
       List<StoredColumn> storedColumns,
-      Predicate<String> keepsNanoseconds,
+      boolean keepsNanoseconds,
       Set<String> submicrosecondNames) {
     this.inputName = inputName;
-    Map<String, List<StoredColumn>> groups =
+    groups =
         storedColumns.stream()
             .collect(
                 Collectors.groupingBy(
@@ -59,20 +62,16 @@ final class MergedSchema {
                     mergeColumn(
                         group,
                         listUnitConversions(
-                            group, keepsNanoseconds, submicrosecondNames.contains(key))))));
+                            keepsNanoseconds, submicrosecondNames.contains(key))))));
   }
 
   /** Returns the conversions of the files' types to try, in order. */
   private static List<UnaryOperator<SqlType>> listUnitConversions(
-      List<StoredColumn> group, Predicate<String> keepsNanoseconds, boolean hasSubmicroseconds) {
+      boolean keepsNanoseconds, boolean hasSubmicroseconds) {
     if (hasSubmicroseconds) {
       return List.of(type -> type, MergedSchema::addNanoseconds, SqlTypes::removeNanoseconds);
     }
-    boolean hasNanosecondType =
-        group.stream()
-            .map(stored -> stored.node().getType(SqlType.TIMESTAMP))
-            .anyMatch(type -> !SqlTypes.removeNanoseconds(type).equals(type));
-    return hasNanosecondType && keepsNanoseconds.test(group.get(0).node().name())
+    return keepsNanoseconds
         ? List.of(type -> type, SqlTypes::removeNanoseconds)
         : List.of(SqlTypes::removeNanoseconds);
   }
@@ -147,6 +146,39 @@ final class MergedSchema {
 
   List<Column> getColumns() {
     return List.copyOf(columns.values());
+  }
+
+  /** Returns the columns that some file stores in nanoseconds, with that unit in their types. */
+  List<Column> listNanosecondColumns() {
+    List<Column> result = new ArrayList<>();
+    columns.forEach(
+        (key, column) -> {
+          SqlType microsecondType = SqlTypes.removeNanoseconds(column.type());
+          SqlType type = microsecondType;
+          for (StoredColumn stored : groups.getOrDefault(key, List.of())) {
+            type = copyNanoseconds(stored.node().getType(SqlType.TIMESTAMP), type);
+          }
+          if (!type.equals(microsecondType)) {
+            result.add(new Column(column.name(), type));
+          }
+        });
+    return result;
+  }
+
+  /** Returns {@code target} with a nanosecond type wherever {@code source} has one. */
+  private static SqlType copyNanoseconds(SqlType source, SqlType target) {
+    if (target.getChildren().isEmpty()) {
+      return SqlTypes.removeNanoseconds(source).equals(target) ? source : target;
+    }
+    return target.withChildren(
+        target.getChildren().stream()
+            .map(
+                field ->
+                    new SqlType.Field(
+                        field.name(),
+                        copyNanoseconds(
+                            source.findChildType(field.name()).orElse(SqlType.NULL), field.type())))
+            .toList());
   }
 
   /** Refuses a column whose type is unsupported, or differs between files beyond merging. */

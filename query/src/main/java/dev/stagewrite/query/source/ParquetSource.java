@@ -346,10 +346,19 @@ public final class ParquetSource implements InputSource {
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
-    RowPredicate predicate = RowPredicate.parseFilters(filters, getColumns());
+    return pinInput(filters, getColumns());
+  }
+
+  List<Column> listNanosecondColumns() {
+    return schema.listNanosecondColumns();
+  }
+
+  /** Pins the input with {@code columns}, which differ from its own at most in their time units. */
+  PinnedInput pinInput(List<InputFilter> filters, List<Column> columns) {
+    RowPredicate predicate = RowPredicate.parseFilters(filters, columns);
     return new PinnedInput(
         name,
-        getColumns(),
+        columns,
         files.stream()
             .filter(
                 file -> file.rowCount() > 0 && predicate.mayMatch(column -> getRange(file, column)))

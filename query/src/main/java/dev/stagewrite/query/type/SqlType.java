@@ -188,7 +188,7 @@ public final class SqlType {
             .toList());
   }
 
-  SqlType withChildren(List<Field> fields) {
+  public SqlType withChildren(List<Field> fields) {
     return switch (kind) {
       case LIST -> ofList(fields.get(0).type());
       case ARRAY -> ofArray(fields.get(0).type(), getArrayLength());

@@ -1,16 +1,19 @@
 package dev.stagewrite.query.source;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.guard.TruncatingCasts;
 import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -190,6 +193,26 @@ class WriterMetadataTest extends InputTestBase {
     builder.finishSizePrefixed(
         Message.createMessage(builder, (short) 4, MessageHeader.Schema, schema, 0, 0));
     return Map.of("ARROW:schema", Base64.getEncoder().encodeToString(builder.sizedByteArray()));
+  }
+
+  @Test
+  void truncatesNanosecondsAndKeepsLateDatesOfOtherFiles() throws IOException {
+    fixture.writeParquet(
+        "in/1.parquet",
+        "SELECT text::TIMESTAMP_NS AS t, (text || '+05:30')::TIMESTAMPTZ_NS AS instant, MAP {1: t} AS m FROM unnest(['2026-12-31 23:59:59.9999999', '1968-12-31 23:59:59.9999999']) v(text)");
+    fixture.writeParquet("in/2.parquet", "SELECT TIMESTAMP '9999-12-31' AS t");
+    String castSql = "SELECT t::TIMESTAMP, instant::TIMESTAMPTZ, m::MAP(INTEGER, DATE) FROM t";
+    Map<String, InputSource> sources = new HashMap<>(Map.of("t", fixture.openInput("in")));
+    TruncatedSource.truncateColumns(
+        sources, inputs -> TruncatingCasts.dropsAllNanoseconds(fixture.engine, castSql, inputs));
+    PinnedInput input = requireNonNull(sources.get("t")).pinInput(List.of());
+    assertThat(
+            fixture.readRows(
+                input, input.listColumnNames(), "SELECT t, year(instant), m[1]::DATE FROM t"))
+        .containsExactly(
+            "2026-12-31 23:59:59.999999|2026|2026-12-31",
+            "1968-12-31 23:59:59.999999|1968|1968-12-31",
+            "9999-12-31 00:00:00|NULL|NULL");
   }
 
   @Test

@@ -1,0 +1,169 @@
+package dev.stagewrite.query.guard;
+
+import static dev.stagewrite.query.guard.BoundPlan.getOperand;
+import static dev.stagewrite.query.guard.BoundPlan.getResultType;
+import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
+import static dev.stagewrite.query.guard.TreeEditor.hasType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.query.type.SqlTypes;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds, in the bound plan, the explicit casts of nanosecond values to coarser dates and times. */
+public final class TruncatingCasts {
+  /** Truncation before one of these functions gives the same result as truncation after it. */
+  private static final String COMMUTING_FUNCTIONS = "struct_extract|(array|list)_extract|min|max";
+
+  private TruncatingCasts() {}
+
+  /**
+   * Truncates the operands that {@link NanosecondGuard} cannot, because their type must change or
+   * is nested. DuckDB rounds them, and casts an instant to some local types in UTC. Returns {@code
+   * sql} itself if it has no such cast.
+   */
+  static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    if (inputs.values().stream()
+        .flatMap(List::stream)
+        .map(Column::type)
+        .allMatch(
+            type ->
+                type.getKind() == SqlType.Kind.TIMESTAMP_NS
+                    || SqlTypes.removeNanoseconds(type).equals(type))) {
+      return sql;
+    }
+    TreeEditor trees = new TreeEditor(engine);
+    ObjectNode query = trees.parseQuery(sql);
+    IdentityHashMap<JsonNode, JsonNode> matches =
+        new BoundPlan(engine, sql, query, inputs)
+            .matchExpressions(query, TruncatingCasts::needsTruncation);
+    List<ObjectNode> nodes = TreeEditor.listNodes(query);
+    IdentityHashMap<JsonNode, JsonNode> boundCasts = new IdentityHashMap<>();
+    for (ObjectNode node : nodes) {
+      JsonNode own = matches.get(node);
+      JsonNode operand = node.path("child");
+      // In a lambda, an explicit cast has the location of its operand too.
+      JsonNode cast =
+          (own != null && isDistinctCast(own))
+              ? own
+              : hasType(operand, "OPERATOR_CAST") ? null : matches.get(operand);
+      if (cast != null && hasType(node, "OPERATOR_CAST")) {
+        boundCasts.put(node, cast);
+      }
+    }
+    if (boundCasts.isEmpty()) {
+      return sql;
+    }
+    IdentityHashMap<JsonNode, JsonNode> unnamedItems = new IdentityHashMap<>();
+    nodes.stream()
+        .flatMap(node -> node.path("select_list").valueStream())
+        .filter(EngineGuards::isNamedByText)
+        .forEach(item -> unnamedItems.put(item, item.deepCopy()));
+    for (ObjectNode node : nodes) {
+      JsonNode cast = boundCasts.get(node);
+      if (cast != null) {
+        trees.replaceExpression(node.withObject("/child"), formatOperand(cast), node.path("child"));
+      }
+      JsonNode original = unnamedItems.get(node);
+      if (original != null && !original.equals(node)) {
+        node.put("alias", trees.formatExpression(original));
+      }
+    }
+    return trees.formatQuery(query) + "\n";
+  }
+
+  private static boolean needsTruncation(JsonNode bound) {
+    return hasType(bound, "OPERATOR_CAST")
+        && !BoundPlan.getTypeId(getOperand(bound, 0)).equals("TIMESTAMP_NS")
+        && !formatOperand(bound).equals("$1");
+  }
+
+  private static String formatOperand(JsonNode cast) {
+    return NanosecondConversions.formatTruncation(
+        "$1", getResultType(getOperand(cast, 0)), getResultType(cast));
+  }
+
+  /** An implicit cast has the location of its operand, which may be an explicit cast. */
+  private static boolean isDistinctCast(JsonNode bound) {
+    return hasType(bound, "OPERATOR_CAST")
+        && !getLocation(bound).equals(getLocation(getOperand(bound, 0)));
+  }
+
+  private static String getLocation(JsonNode node) {
+    return node.path("query_location").asText();
+  }
+
+  /**
+   * Returns whether {@code sql} uses the nanosecond values of {@code inputs}, and only in explicit
+   * casts that drop their nanoseconds. Truncating them when they are read then changes no result.
+   */
+  public static boolean dropsAllNanoseconds(
+      Engine engine, String sql, Map<String, List<Column>> inputs) {
+    // The cast of the whole row makes each result column a use.
+    String probeSql = "SELECT stagewrite_row::VARCHAR FROM (" + sql + "\n) stagewrite_row";
+    ObjectNode query = new TreeEditor(engine).parseQuery(probeSql);
+    BoundPlan plan;
+    try {
+      plan = new BoundPlan(engine, probeSql, query, inputs);
+    } catch (StagewriteException e) {
+      // A query that is invalid for the nanosecond types uses them outside a cast.
+      return false;
+    }
+    Set<String> castLocations = listCastLocations(query);
+    Set<JsonNode> allowedUses = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (JsonNode node : plan.findNodes(unused -> true)) {
+      JsonNode operand = getOperand(node, 0);
+      if (hasType(node, "LOGICAL_PROJECTION") || hasType(node, "LOGICAL_AGGREGATE_AND_GROUP_BY")) {
+        node.path("expressions").forEach(allowedUses::add);
+      } else if (isBoundCall(node, COMMUTING_FUNCTIONS)
+          ? isCommutingCall(node)
+          : (isDistinctCast(node)
+              && castLocations.contains(getLocation(node))
+              && NanosecondConversions.dropsAllNanoseconds(
+                  getResultType(operand), getResultType(node)))) {
+        allowedUses.add(operand);
+      } else if (comparesRows(node)) {
+        return false;
+      }
+    }
+    List<JsonNode> values =
+        plan.findNodes(
+            node ->
+                node.has("expression_class")
+                    && NanosecondConversions.hasNanoseconds(getResultType(node)));
+    return !values.isEmpty() && allowedUses.containsAll(values);
+  }
+
+  /** The bound copy of an aliased cast has the location of the reference to the alias. */
+  private static Set<String> listCastLocations(JsonNode query) {
+    List<ObjectNode> nodes = TreeEditor.listNodes(query);
+    List<ObjectNode> casts = nodes.stream().filter(node -> hasType(node, "OPERATOR_CAST")).toList();
+    return nodes.stream()
+        .filter(
+            node ->
+                hasType(node, "OPERATOR_CAST")
+                    || casts.stream().anyMatch(cast -> TreeEditor.refersToAlias(node, cast)))
+        .map(TruncatingCasts::getLocation)
+        .collect(Collectors.toSet());
+  }
+
+  /** The minimum of a struct or a list can depend on the nanoseconds of an earlier member. */
+  private static boolean isCommutingCall(JsonNode call) {
+    return !isBoundCall(call, "min|max") || !getResultType(getOperand(call, 0)).has("type_info");
+  }
+
+  /** These operators compare their rows without an expression for each column. */
+  private static boolean comparesRows(JsonNode operator) {
+    return operator.path("type").asText().matches("LOGICAL_(INTERSECT|EXCEPT|RECURSIVE_CTE)")
+        || (hasType(operator, "LOGICAL_UNION") && !operator.path("setop_all").asBoolean(true));
+  }
+}
