@@ -131,3 +131,164 @@ Each entry records one design decision or check, with its options, measurements 
 | [trino-and-bad-input-check](trino-and-bad-input-check.md) | Trino 434 and 476 shared tables without a wrong row. An unquoted `delete --where id>5` removed 99 of 100 rows, and is now refused. |
 | [speed-change-check](speed-change-check.md) | The speed changes gave no wrong row. One run of a `RANGE` frame did, because DuckDB reads uninitialized memory. |
 | [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |
+
+## Bugs fixed in 0.3.0
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. [Their cost in speed](cost-of-correctness-fixes.md) was measured together.
+
+| Entry | Bug |
+|---|---|
+| [abort-while-planning](bug-abort-while-planning.md) | `job abort` missed a job that was being planned |
+| [accept-pointer-aborts-published-job](bug-accept-pointer-aborts-published-job.md) | An interrupted repair left a published job aborted |
+| [accept-pointer-record-gap](bug-accept-pointer-record-gap.md) | repair --accept-pointer left a gap in the pointer records |
+| [accept-pointer-reuses-version](bug-accept-pointer-reuses-version.md) | repair --accept-pointer reused a version number |
+| [airflow-clear-after-drop](bug-airflow-clear-after-drop.md) | A cleared append succeeded after its table was dropped |
+| [airflow-mapped-append](bug-airflow-mapped-append.md) | A cleared, mapped append omitted one file and doubled another |
+| [airflow-self-read](bug-airflow-self-read.md) | A cleared task applied an update of its own table twice |
+| [airflow-unnoticed-clear](bug-airflow-unnoticed-clear.md) | A cleared Airflow task published the inputs from before the clear |
+| [allowed-locations-refuse-prefix](bug-allowed-locations-refuse-prefix.md) | `STAGEWRITE_ALLOWED_LOCATIONS` refused allowed prefixes |
+| [api-changed-values](bug-api-changed-values.md) | The HTTP API changed numbers and text |
+| [api-commit-skips-checks](bug-api-commit-skips-checks.md) | The Java API's commit skipped a job's own checks |
+| [catalog-rollback-status](bug-catalog-rollback-status.md) | A job's status ignored an expiry or a cherry-pick after a rollback |
+| [check-without-rows](bug-check-without-rows.md) | A check saw an empty `t` |
+| [cleanup-after-drop](bug-cleanup-after-drop.md) | A cleanup that outlasted a drop deleted the files of a new job |
+| [cluster-directory-copy](bug-cluster-directory-copy.md) | A copied cluster directory ran on the original's data |
+| [cluster-trailing-slash](bug-cluster-trailing-slash.md) | A cluster read the object `events` for the input `events/` |
+| [combined-key-ranges](bug-combined-key-ranges.md) | Combined key ranges lost or doubled rows |
+| [commit-resent-after-age-limit](bug-commit-resent-after-age-limit.md) | A commit was resent after the age limit |
+| [concurrent-cluster-start](bug-concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
+| [condition-columns](bug-condition-columns.md) | A condition read a column as NULL |
+| [converted-timestamps](bug-converted-timestamps.md) | Timestamps without a logical type lost their zone |
+| [copy-adopts-foreign-manifests](bug-copy-adopts-foreign-manifests.md) | copy kept manifests that named the source's files |
+| [copy-buffer-size](bug-copy-buffer-size.md) | copy ran out of memory in a small heap |
+| [copy-follows-recreated-source](bug-copy-follows-recreated-source.md) | copy replaced a backup by an unrelated table |
+| [copy-races-cleanup](bug-copy-races-cleanup.md) | gc on the target deleted files that copy had just written |
+| [copy-skips-missing-files](bug-copy-skips-missing-files.md) | copy reported a backup that lacked files as complete |
+| [copy-states-before-pointer](bug-copy-states-before-pointer.md) | A copy that did not finish left committed jobs in its target |
+| [correction-skips-file](bug-correction-skips-file.md) | Corrections skipped files |
+| [correlated-inequality](bug-correlated-inequality.md) | A correlated subquery read the inner column for the outer one |
+| [credentials-after-rename](bug-credentials-after-rename.md) | Vended credentials were not renewed after a rename |
+| [csv-declared-types](bug-csv-declared-types.md) | A declared CSV type changed values |
+| [csv-empty-column](bug-csv-empty-column.md) | An empty CSV column failed a load without a remedy |
+| [csv-header-and-totals](bug-csv-header-and-totals.md) | A CSV row was taken for a header, and a total for data |
+| [csv-misreads](bug-csv-misreads.md) | Ordinary CSV files were misread |
+| [csv-total-after-labelled-row](bug-csv-total-after-labelled-row.md) | A first row with a word like "Total" hid the real total |
+| [csv-total-numeric-null](bug-csv-total-numeric-null.md) | A numeric NULL marker hid a total |
+| [csv-total-with-refund](bug-csv-total-with-refund.md) | A refund hid an unlabelled total |
+| [cte-computed-twice](bug-cte-computed-twice.md) | A CTE with several references was computed for each |
+| [decimal-sum-scale](bug-decimal-sum-scale.md) | A decimal sum lost its scale in a local query |
+| [deduplication-null-key](bug-deduplication-null-key.md) | Deduplication kept the row whose sort key is NULL |
+| [delete-bucket-race](bug-delete-bucket-race.md) | A PUT and the deletion of its bucket both succeeded |
+| [delete-check-not-repeated](bug-delete-check-not-repeated.md) | A delete's check did not run again after a rival's commit |
+| [delete-ignores-sql](bug-delete-ignores-sql.md) | The API's `DELETE` ignored its `sql` |
+| [deleted-small-objects](bug-deleted-small-objects.md) | Deleting small objects freed no space |
+| [deletes-refused-in-batch](bug-deletes-refused-in-batch.md) | A full store refused deletes |
+| [describe-large-table](bug-describe-large-table.md) | DESCRIBE was refused on a large table |
+| [directory-values](bug-directory-values.md) | Directories and empty files changed values and types |
+| [drop-of-copy-follows-link](bug-drop-of-copy-follows-link.md) | drop of a copied table deleted the original's data files |
+| [drop-removes-parent](bug-drop-removes-parent.md) | drop removed the directory above a local table |
+| [dropped-partition-source](bug-dropped-partition-source.md) | A correction restored deleted rows |
+| [duration-unit-case](bug-duration-unit-case.md) | --older-than 1M meant one minute |
+| [empty-plan-json](bug-empty-plan-json.md) | An empty serialized plan counted as success |
+| [expire-after-drop](bug-expire-after-drop.md) | An expiry that outlasted a drop marked a new job as committed |
+| [expiry-before-publication](bug-expiry-before-publication.md) | expire counted from before a version was superseded |
+| [file-restored-from-copy](bug-file-restored-from-copy.md) | verify accepted a manifest list that was taken from a copy |
+| [first-loads-conflict](bug-first-loads-conflict.md) | Loads of different days conflicted on a new table |
+| [followers-fill-reserve](bug-followers-fill-reserve.md) | A leader filled the disks of both followers |
+| [fractional-limit](bug-fractional-limit.md) | A local query truncated LIMIT 10.6 |
+| [guard-other-forms](bug-guard-other-forms.md) | Four guards missed other forms of their defects |
+| [guard-repeats-random](bug-guard-repeats-random.md) | A guard evaluated random() several times for one row |
+| [head-404](bug-head-404.md) | A gateway's 404 made repair drop an intact version |
+| [hidden-snapshots](bug-hidden-snapshots.md) | `gc` deleted the files of a snapshot that its catalog hides |
+| [hidden-undecodable-name](bug-hidden-undecodable-name.md) | A hidden file with a Latin-1 name refused its directory |
+| [ignored-options-in-upgrade](bug-ignored-options-in-upgrade.md) | An older coordinator ignored a new client's options |
+| [ignored-request-headers](bug-ignored-request-headers.md) | The store ignored conditions and options |
+| [input-assumptions](bug-input-assumptions.md) | Input faults that leave no evidence |
+| [intact-object-lost](bug-intact-object-lost.md) | An intact object was reported as lost |
+| [job-ids-after-rename](bug-job-ids-after-rename.md) | A renamed catalog table forgot its job ids |
+| [job-ids-of-other-table](bug-job-ids-of-other-table.md) | A job was reported as committed in a table that lacks its rows |
+| [killed-verify-blocks-copy](bug-killed-verify-blocks-copy.md) | A killed verify stopped later backups |
+| [least-of-intervals](bug-least-of-intervals.md) | least() billed 30 hours as 48 |
+| [lost-state-doubles-append](bug-lost-state-doubles-append.md) | A lost state let an expired append commit again |
+| [missing-locale](bug-missing-locale.md) | A missing locale changed non-ASCII arguments |
+| [multipart-checksums](bug-multipart-checksums.md) | A multipart completion ignored checksums |
+| [name-mapping](bug-name-mapping.md) | A new column was missing from a table's name mapping |
+| [nan-partition](bug-nan-partition.md) | A partition overwrite kept the rows of a NaN with the other sign |
+| [nanosecond-casts-round](bug-nanosecond-casts-round.md) | Casts of nanosecond times and nested values rounded up |
+| [nanosecond-instant-cast](bug-nanosecond-instant-cast.md) | A cast of a nanosecond instant ignored the time zone |
+| [nanosecond-instant-local-date](bug-nanosecond-instant-local-date.md) | A nanosecond instant was compared with a date in UTC |
+| [nanosecond-type-by-text](bug-nanosecond-type-by-text.md) | The SQL's text chose a column's time unit |
+| [nfs-mount-options](bug-nfs-mount-options.md) | A table on NFS with default options was not refused |
+| [numeric-tag](bug-numeric-tag.md) | A tag of digits selected the version with that number |
+| [order-after-other-window](bug-order-after-other-window.md) | `row_number() OVER ()` saw the rows after another window of its SELECT |
+| [order-after-unnest](bug-order-after-unnest.md) | The elements of `unnest` above a sorted subquery were shuffled |
+| [order-of-sorted-union-branch](bug-order-of-sorted-union-branch.md) | A sorted branch of UNION ALL was sorted in each batch alone |
+| [order-of-union-branches](bug-order-of-union-branches.md) | An aggregate saw the branches of UNION ALL in another order |
+| [order-under-long-in-list](bug-order-under-long-in-list.md) | A long IN list lost the input order |
+| [orphan-cleaner-during-job](bug-orphan-cleaner-during-job.md) | A version was published after an orphan cleaner had deleted its file |
+| [parameter-unicode-space](bug-parameter-unicode-space.md) | A parameter lost its Unicode spaces |
+| [parquet-group-ids](bug-parquet-group-ids.md) | `FileMetrics.ofParquet` accepted a wrong struct id |
+| [partial-date-guards](bug-partial-date-guards.md) | Three guards of date arithmetic were partial |
+| [partition-keys](bug-partition-keys.md) | Partition keys failed for ENUM and nanosecond values |
+| [pass-range-overflow](bug-pass-range-overflow.md) | The passes of a batch that ran out of memory overflowed an `int` |
+| [planner-threads-deadlock](bug-planner-threads-deadlock.md) | Resumed jobs with large checks deadlocked planning |
+| [pointer-record-gap-after-upgrade](bug-pointer-record-gap-after-upgrade.md) | Commits of 0.1.0 left a gap that hid a restored pointer |
+| [progress-recreates-dropped-table](bug-progress-recreates-dropped-table.md) | Python's `get_progress` published a dropped table again |
+| [pruning-converted-values](bug-pruning-converted-values.md) | Pruning dropped matching rows |
+| [range-join-spellings](bug-range-join-spellings.md) | Other spellings of a range semi-join lost rows and NULLs |
+| [range-semi-join-quadratic](bug-range-semi-join-quadratic.md) | A guarded range semi-join took quadratic time |
+| [registry-commits-other-job](bug-registry-commits-other-job.md) | A successor committed another job with a registered id |
+| [remembered-outcome](bug-remembered-outcome.md) | A coordinator's memory answered for the store |
+| [renamed-partition-field](bug-renamed-partition-field.md) | Every job conflicted after a partition field was renamed |
+| [repair-publishes-missing-files](bug-repair-publishes-missing-files.md) | repair made a version current whose files were missing |
+| [replacement-join](bug-replacement-join.md) | A replacement asked only one member to admit it |
+| [respelled-manifest-paths](bug-respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
+| [restart-ignored](bug-restart-ignored.md) | `--restart` was ignored during planning or a check |
+| [restored-intent](bug-restored-intent.md) | A restored intent published a version without its files |
+| [restored-open-job](bug-restored-open-job.md) | A restored open job mixed two computations of a stage |
+| [reverted-schema-change](bug-reverted-schema-change.md) | A commit reverted another engine's schema change |
+| [rewrite-copies-damage](bug-rewrite-copies-damage.md) | A rewrite gave damaged data a valid checksum |
+| [rewrite-sort-order](bug-rewrite-sort-order.md) | Rewritten files ignored a nested or new sort order |
+| [running-filtered-count](bug-running-filtered-count.md) | A running count(*) FILTER took quadratic time |
+| [self-read-after-base](bug-self-read-after-base.md) | A job read a later version than its base |
+| [self-read-under-other-name](bug-self-read-under-other-name.md) | A job did not recognize its own table |
+| [short-jobs-starve-long-batch](bug-short-jobs-starve-long-batch.md) | Short jobs preempted a long batch without limit |
+| [single-node-log-damage](bug-single-node-log-damage.md) | A single node took log damage for a torn append |
+| [single-node-log-end](bug-single-node-log-end.md) | A single node started on a log that had lost its end |
+| [spark-dynamic-retry](bug-spark-dynamic-retry.md) | The retry of a committed dynamic overwrite failed in Spark |
+| [spark-nanosecond-column](bug-spark-nanosecond-column.md) | A Spark append stored microseconds in a nanosecond column |
+| [spark-nested-cache](bug-spark-nested-cache.md) | Spark mixed two computations of a nested cached DataFrame |
+| [spark-nested-rdd](bug-spark-nested-rdd.md) | Spark mixed two computations of a persisted RDD |
+| [spark-reused-job-id](bug-spark-reused-job-id.md) | Spark skipped another query under a committed job id |
+| [spark-self-read-through-link](bug-spark-self-read-through-link.md) | Spark missed a scan of its own table behind a symbolic link |
+| [spark-spill-order](bug-spark-spill-order.md) | A Spark task wrote unsorted files after a spill |
+| [spark-zombie-map-task](bug-spark-zombie-map-task.md) | A zombie map task changed a shuffle under a Spark write |
+| [spec-id-taken-by-rival](bug-spec-id-taken-by-rival.md) | A job's manifests stated a rival's spec id |
+| [stale-registry](bug-stale-registry.md) | A successor committed a job that had failed |
+| [stale-replica-health](bug-stale-replica-health.md) | A stale replica reported ready |
+| [startup-cache-deleted](bug-startup-cache-deleted.md) | A command deleted the startup cache of running nodes |
+| [status-pages](bug-status-pages.md) | The status and job pages stated false outcomes |
+| [stored-check-after-copy](bug-stored-check-after-copy.md) | A stored check did not find its table after a copy to another name |
+| [stored-check-earlier-release](bug-stored-check-earlier-release.md) | Release 0.1.0 committed without running a stored check |
+| [stored-check-set-during-commit](bug-stored-check-set-during-commit.md) | A stored check that was set during a commit was skipped |
+| [struct-flag-filter](bug-struct-flag-filter.md) | A filter on the BOOLEAN field of a struct kept NULLs |
+| [submission-lost-in-failover](bug-submission-lost-in-failover.md) | A client got the outcome of another submission |
+| [sum-over-outer-join](bug-sum-over-outer-join.md) | HAVING on a sum above an outer join lost every row |
+| [symbolic-link-in-metadata](bug-symbolic-link-in-metadata.md) | One commit through a symbolic link made a table depend on it |
+| [table-token-and-restrictions](bug-table-token-and-restrictions.md) | A catalog table's token and read restrictions were ignored |
+| [tables-around-a-prefix](bug-tables-around-a-prefix.md) | A prefix read the dead files of a table |
+| [time-zone-minutes](bug-time-zone-minutes.md) | The time zone UTC+05:30 lost its minutes |
+| [truncated-nanoseconds](bug-truncated-nanoseconds.md) | Nanoseconds were truncated before the query |
+| [truncated-output](bug-truncated-output.md) | A command exited 0 with part of its output |
+| [undecodable-file-names](bug-undecodable-file-names.md) | Local files with undecodable names were skipped |
+| [unguarded-defects](bug-unguarded-defects.md) | The listed defects without a guard published wrong rows |
+| [unlisted-defects](bug-unlisted-defects.md) | Seven defects that docs/engine.md did not list |
+| [unread-column-is-null](bug-unread-column-is-null.md) | A column that the planner thought unread was NULL |
+| [upgraded-table-lost-pointer](bug-upgraded-table-lost-pointer.md) | An open append replaced an upgraded table that had lost its pointer |
+| [uploads-consume-reserve](bug-uploads-consume-reserve.md) | Concurrent uploads used up the reserve |
+| [variant-inputs](bug-variant-inputs.md) | Variants lost their instants, or all fields |
+| [verify-row-lineage](bug-verify-row-lineage.md) | `verify` took row lineage columns for damage |
+| [wide-pivot](bug-wide-pivot.md) | A wide PIVOT ran in one batch, or planned for minutes |
+| [widened-key-or-column](bug-widened-key-or-column.md) | A correction missed a rival's rows of a wider type |
+| [window-input-computed-twice](bug-window-input-computed-twice.md) | A window over a GROUP BY lost rows |
+| [wrong-base-in-checks](bug-wrong-base-in-checks.md) | `base` had an old schema, or was another version |

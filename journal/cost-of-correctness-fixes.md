@@ -1,0 +1,16 @@
+# The cost in speed of the fixes in 0.3.0
+
+The fixes turn off 18 more of DuckDB's optimizers in batches, among them `statistics_propagation`, bind each query once or twice more, check
+each plan's tiling, and add requests to planning and the commit. They were timed together, not one by one.
+
+`bin/benchmark suite --scale 0.25 --stores 1 --engines stagewrite --queries nightly,invoice_lines,layout --runs 1 --warm-ups 1` ran three times
+for each commit, alternately, on 8 of an otherwise idle virtual machine's 32 AMD EPYC cores. Every result was checked. Seconds, in the order of the runs:
+
+| Queries | `c601b19` | `8f01109b` | Ratio of medians |
+|---|---|---|---|
+| `invoice_lines` | 1.85, 1.48, 1.52 | 1.89, 1.60, 1.72 | 1.13 |
+| 13 nightly queries, geometric mean | 1.66, 1.53, 1.66 | 1.85, 1.53, 1.55 | 0.93 |
+| 4 layouts, geometric mean | 3.13, 3.40, 3.41 | 4.15, 3.61, 3.45 | 1.06 |
+
+The host delayed the first run of `8f01109b` by 89 CPU seconds, and the others by 0.5 to 14. The nightly difference is within the variation.
+`invoice_lines` and the layouts were slower in all three pairs. `8f01109b` precedes the fixes to the bundled store, whose cost is not measured.
