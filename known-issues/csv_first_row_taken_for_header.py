@@ -9,7 +9,7 @@ from support.scenario import IS_CONTROL, directory
 
 path = directory / "lanes.csv"
 path.write_text("DE,pending,open\nFR,12,3\nNL,14,5\n")
-options = ("--input-option", "lanes.header=false") if IS_CONTROL else ()
+options = ("--csv-option", "lanes.header=false") if IS_CONTROL else ()
 result = run_unless_refused(
     "run",
     "--table",

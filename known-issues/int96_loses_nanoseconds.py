@@ -1,6 +1,6 @@
 """INT96 timestamps in a file without an Arrow schema are truncated to microseconds.
 
-Control: the file has that schema.
+Control: the file stores them as INT64.
 """
 
 import pyarrow.parquet
@@ -16,8 +16,8 @@ times = pyarrow.array(
 pyarrow.parquet.write_table(
     pyarrow.table({"ts": times}),
     path,
-    use_deprecated_int96_timestamps=True,
-    store_schema=IS_CONTROL,
+    use_deprecated_int96_timestamps=not IS_CONTROL,
+    store_schema=False,
 )
 table = directory / "table"
 run_unless_refused(
