@@ -17,8 +17,12 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,19 +124,42 @@ public final class TableDropper {
 
   /** Another tool copies a symbolic link as a link, which then leads to the original's files. */
   private void checkLinks() {
-    Location recorded =
-        table.getLocation().isLocal() ? table.findRecordedLocation().orElse(null) : null;
-    if (recorded == null || layout.isRoot(recorded)) {
+    if (!table.getLocation().isLocal()) {
       return;
     }
-    try (Stream<Path> paths = Files.walk(layout.root().toPath().toRealPath())) {
-      Optional<Path> link =
-          paths.filter(path -> Files.isSymbolicLink(path) && Files.isDirectory(path)).findFirst();
-      if (link.isPresent()) {
-        throw StagewriteException.ofInvalidInput(
-            "Table %s was copied or moved from %s, and its symbolic link %s may lead to the files of that table. Remove the link, and run drop again",
-            table.getLocation(), recorded, link.get());
-      }
+    Optional<Location> recorded = table.findRecordedLocation();
+    // An interrupted drop has passed this check and deleted the pointer.
+    if (recorded
+        .map(layout::isRoot)
+        .orElseGet(() -> store.headObject(layout.getDropMarker()).isPresent())) {
+      return;
+    }
+    String origin =
+        recorded
+            .map(location -> "was copied or moved from " + location)
+            .orElse("has no readable metadata, so it may be an unfinished copy of another table");
+    try {
+      Files.walkFileTree(
+          layout.root().toPath().toRealPath(),
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+              if (attributes.isSymbolicLink() && Files.isDirectory(path)) {
+                throw StagewriteException.ofInvalidInput(
+                    "Table %s %s, and its symbolic link %s may lead to the files of that table. Remove the link, and run drop again",
+                    table.getLocation(), origin, path);
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
+              // A running job renames and deletes files.
+              return e instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(path, e);
+            }
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
