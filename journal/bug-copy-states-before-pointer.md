@@ -10,5 +10,4 @@ protects its id. A refused `copy` deletes its metadata file.
 
 **Test.** `TableCopierTest.interruptedOrRefusedCopyCommitsNoJobInTarget`.
 
-**Not covered.** If the copy is never repeated, the target refuses the ids that had expired in the source, although it lacks their
-rows.
+The same fault remained for expired jobs: [bug-copy-expired-state-before-pointer.md](bug-copy-expired-state-before-pointer.md).

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param generations one for each stage of the plan; empty in a job of format version 1
  * @param optionsHash the digest of the options that the user supplied, which outlives the plan
  * @param deadlineMillis when cleanup may abort the job as abandoned
- * @param intent present while COMMITTING
+ * @param intent present while COMMITTING, and in the second copy of a state until the table copy
+ *     that wrote it has updated the pointer
  * @param result present once COMMITTED
  * @param abortReason present once ABORTED
  * @param tableUuid always present for a catalog table; otherwise once COMMITTED, except in format
@@ -139,6 +140,24 @@ public record JobState(
         abortReason,
         tableUuid,
         true);
+  }
+
+  /** Returns this state with another intent, for the second copy of an expired job's state. */
+  public JobState withIntent(@Nullable PointerUpdate update) {
+    return new JobState(
+        status,
+        revision,
+        planId,
+        planHash,
+        generations,
+        optionsHash,
+        openedAtMillis,
+        deadlineMillis,
+        update,
+        result,
+        abortReason,
+        tableUuid,
+        isExpired);
   }
 
   /** Returns the successor of a job that will never commit. */

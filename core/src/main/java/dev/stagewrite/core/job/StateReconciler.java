@@ -13,6 +13,7 @@ import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.DiscardedVersions;
 import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.NewTableChecker;
+import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -115,7 +116,7 @@ public final class StateReconciler {
       CommitResult result = current == null ? null : current.state().result();
       if (current == null
           || result == null
-          || result.version() != version
+          || (result.version() != version && !isCurrentTable(head))
           || findExclusion(current.state(), head).isPresent()) {
         throw table.describeReplacement();
       }
@@ -136,6 +137,17 @@ public final class StateReconciler {
         return;
       }
     }
+  }
+
+  /**
+   * A state of release 0.1.0 has no UUID. If it names another version than the job's snapshot,
+   * either the table was replaced or that release published the job twice.
+   */
+  private boolean isCurrentTable(TableHead head) {
+    return table
+        .findHead()
+        .filter(current -> current.metadata().uuid().equals(head.metadata().uuid()))
+        .isPresent();
   }
 
   /** Refuses a job that was opened on an earlier catalog table of this name (rule 19). */
@@ -232,18 +244,38 @@ public final class StateReconciler {
     }
   }
 
+  /**
+   * Returns the second copy of a state at {@code location} if its job is in the history of {@code
+   * head}. One with an intent was written by a table copy, and counts only if that update happened.
+   */
+  public static Optional<JobState> findExpiredState(
+      Table table, TableHead head, Location location) {
+    return JobState.FORMAT
+        .findRecord(table.getStore(), location)
+        .filter(state -> findExclusion(state, head).isEmpty())
+        .filter(
+            state ->
+                state.intent() == null || wasPublished(table, head, state.intent().pointerValue()));
+  }
+
+  private static boolean wasPublished(Table table, TableHead head, String pointerValue) {
+    Location record =
+        table.getLayout().getPointerRecord(TableHead.parseNumber(pointerValue).orElse(0));
+    return head.pointerValue().equals(pointerValue)
+        || table
+            .getStore()
+            .getObject(record)
+            .flatMap(object -> PointerRecord.decodeValue(record, object))
+            .equals(Optional.of(pointerValue));
+  }
+
   private void checkNotExpired(TableHead head) {
     if (head.isInCatalog()) {
       return;
     }
 
     Location copy = table.getLayout().getExpiredState(jobId);
-    CommitResult result =
-        JobState.FORMAT
-            .findRecord(table.getStore(), copy)
-            .filter(state -> findExclusion(state, head).isEmpty())
-            .map(JobState::result)
-            .orElse(null);
+    CommitResult result = findExpiredState(table, head, copy).map(JobState::result).orElse(null);
     if (result != null
         && stateMachine.findState().filter(found -> found.state().hasEnded()).isEmpty()) {
       throw StagewriteException.of(

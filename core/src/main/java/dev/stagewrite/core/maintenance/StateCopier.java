@@ -1,16 +1,20 @@
 package dev.stagewrite.core.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -26,21 +30,33 @@ record StateCopier(
     TableHead head,
     Map<String, JobState> states,
     Map<String, JobState> targetStates) {
-  /** Writes what is true of the target whether or not its pointer moves to {@code head}. */
-  void prepareUpdate() {
-    Location prefix = target.getLayout().getExpiredStatesPrefix();
-    Set<String> existingNames = TableCopier.listNames(target, prefix);
+  /**
+   * Writes what is true of the target whether or not its pointer moves to {@code head}.
+   *
+   * @param lastTargetVersion the target's highest version number, or 0 for a new table
+   * @return the second copies that were written with that pointer update as their intent
+   */
+  Map<Location, JobState> prepareUpdate(long lastTargetVersion) {
+    Set<String> existingNames =
+        TableCopier.listNames(target, target.getLayout().getExpiredStatesPrefix());
+    Map<Location, JobState> pendingCopies = new ConcurrentHashMap<>();
+    BiConsumer<Location, JobState> writeCopy =
+        (copy, state) -> {
+          PointerUpdate intent = null;
+          if (requireNonNull(state.result()).version() > lastTargetVersion) {
+            intent = new PointerUpdate(null, head.pointerValue());
+            pendingCopies.put(copy, state);
+          }
+          writeState(copy, state.withIntent(intent), WriteCondition.NONE);
+        };
     forEachState(
         (jobId, state) -> {
           Location copy = target.getLayout().getExpiredState(jobId);
           CommitResult result = state.result();
           if (result != null
               && head.findSnapshot(result.version()).isEmpty()
-              && !existingNames.contains(copy.getName())) {
-            writeState(
-                copy,
-                state.toCommitted(result, head.metadata().uuid()).toExpired(),
-                WriteCondition.NONE);
+              && !(existingNames.contains(copy.getName()) && targetStates.containsKey(jobId))) {
+            writeCopy.accept(copy, state.toCommitted(result, head.metadata().uuid()).toExpired());
           }
           if (targetStates.containsKey(jobId) && !state.equals(targetStates.get(jobId))) {
             writeState(target.getLayout().getJobState(jobId), state, WriteCondition.NONE);
@@ -48,11 +64,19 @@ record StateCopier(
             writeState(target.getLayout().getJobState(jobId), state, WriteCondition.IF_ABSENT);
           }
         });
-    copyExpiredStatesOfLostJobs(existingNames);
+    copyExpiredStatesOfLostJobs(writeCopy);
+    return pendingCopies;
   }
 
   /** Creates the states of the jobs that the pointer update has published in the target. */
-  void writeCommittedStates() {
+  void writeCommittedStates(Map<Location, JobState> pendingCopies) {
+    source
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            List.copyOf(pendingCopies.entrySet()),
+            copy ->
+                writeState(copy.getKey(), copy.getValue().withIntent(null), WriteCondition.NONE));
     forEachState(
         (jobId, state) -> {
           if (state.result() != null && !targetStates.containsKey(jobId)) {
@@ -61,23 +85,17 @@ record StateCopier(
         });
   }
 
-  private void copyExpiredStatesOfLostJobs(Set<String> existingNames) {
+  private void copyExpiredStatesOfLostJobs(BiConsumer<Location, JobState> writeCopy) {
     Location prefix = source.getLayout().getExpiredStatesPrefix();
     Set<String> names = TableCopier.listNames(source, prefix);
-    names.removeAll(existingNames);
     states
         .keySet()
         .forEach(jobId -> names.remove(source.getLayout().getExpiredState(jobId).getName()));
     for (String name : names) {
-      JobState.FORMAT
-          .findRecord(source.getStore(), prefix.resolve(name))
-          .filter(state -> StateReconciler.findExclusion(state, head).isEmpty())
-          .ifPresent(
-              state ->
-                  writeState(
-                      target.getLayout().getExpiredStatesPrefix().resolve(name),
-                      state,
-                      WriteCondition.NONE));
+      Location copy = target.getLayout().getExpiredStatesPrefix().resolve(name);
+      StateReconciler.findExpiredState(source, head, prefix.resolve(name))
+          .filter(state -> state.result() != null)
+          .ifPresent(state -> writeCopy.accept(copy, state));
     }
   }
 

@@ -114,7 +114,8 @@ public final class TableCopier {
     validator.validateTable();
     List<String> skippedJobs = copyPlans(head, states);
     StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
-    stateCopier.prepareUpdate();
+    Map<Location, JobState> pendingCopies =
+        stateCopier.prepareUpdate(previous == null ? 0 : previous.metadata().lastSequenceNumber());
 
     Location metadataFile = target.getLayout().getMetadataFile(head.pointerValue());
     byte[] metadata =
@@ -137,7 +138,7 @@ public final class TableCopier {
       }
     }
     target.createPointerRecord(head.pointerValue());
-    stateCopier.writeCommittedStates();
+    stateCopier.writeCommittedStates(pendingCopies);
     long number = head.getNumber();
     copyMissingObjects(
         TableLayout::getPointerRecordPrefix,

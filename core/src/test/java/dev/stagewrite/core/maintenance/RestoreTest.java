@@ -3,6 +3,7 @@ package dev.stagewrite.core.maintenance;
 import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
@@ -243,6 +244,71 @@ class RestoreTest {
         .isEqualTo(JobState.Status.COMMITTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void expiresVersionsOfJobThatWasPublishedTwice(int stateVersion) {
+    fixture.commitJob("doubled", APPEND, "a");
+    Location state = fixture.table.getLayout().getJobState("doubled");
+    byte[] firstState = fixture.store.readObject(state);
+    fixture.commitJob("second", APPEND, "a");
+    fixture.commitJob("third", OVERWRITE, "b");
+    // Release 0.1.0 wrote this metadata and state if a job was retried after its state was lost.
+    ReleasedFormat.downgradeTable(fixture);
+    Location metadata =
+        fixture.table.getLayout().getMetadataFile(fixture.table.loadHead().pointerValue());
+    Location secondState = fixture.table.getLayout().getJobState("second");
+    for (Location location : List.of(metadata, secondState)) {
+      fixture.table.writeFile(
+          location,
+          new String(fixture.store.readObject(location), UTF_8)
+              .replace("\"second\"", "\"doubled\"")
+              .getBytes(UTF_8));
+    }
+    fixture.table.writeFile(
+        state, stateVersion == 1 ? firstState : fixture.store.readObject(secondState));
+    deleteObjects("_states/second/");
+    VersionManager manager =
+        new VersionManager(Table.at(fixture.table.getEnvironment(), TestTable.LOCATION));
+
+    assertThat(manager.expireVersions(Duration.ZERO, 2, false).expiredVersions())
+        .containsExactly(1L);
+    assertThat(manager.expireVersions(Duration.ZERO, 1, false).expiredVersions())
+        .containsExactly(2L);
+    assertThat(fixture.readRows()).containsExactly("b");
+  }
+
+  @Test
+  void dropOfCopyWithoutPointerDoesNotFollowSymbolicLink(@TempDir Path directory)
+      throws IOException {
+    Environment environment = Environment.fromVariables(Map.of());
+    Path original = directory.resolve("invoices");
+    appendRow(Table.at(environment, Location.of(original)), "first");
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    Files.move(original.resolve("_states"), copy.resolve("_states"));
+    Files.createSymbolicLink(copy.resolve("data"), original.resolve("data"));
+
+    assertFailure(
+        () -> new TableDropper(Table.at(environment, Location.of(copy))).dropTable(false),
+        ErrorCode.INVALID_INPUT,
+        "symbolic link");
+    assertThat(original.resolve("data/first")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void finishesInterruptedDropOfTableWithSymbolicLink(@TempDir Path directory) throws IOException {
+    Path root = directory.resolve("invoices");
+    Table table = Table.at(Environment.fromVariables(Map.of()), Location.of(root));
+    appendRow(table, "first");
+    Path dataDirectory = Files.move(root.resolve("data"), directory.resolve("disk"));
+    Files.createSymbolicLink(root.resolve("data"), dataDirectory);
+    Files.createFile(table.getLayout().getDropMarker().toPath());
+    Files.delete(table.getLayout().getPointer().toPath());
+
+    new TableDropper(table).dropTable(false);
+
+    assertThat(dataDirectory.resolve("first")).doesNotExist();
+  }
+
   @Test
   void dropOfCopyDoesNotFollowSymbolicLink(@TempDir Path directory) throws IOException {
     Environment environment = Environment.fromVariables(Map.of());
@@ -272,7 +338,7 @@ class RestoreTest {
     assertThat(directory.resolve("warehouse")).isEmptyDirectory();
   }
 
-  private static void appendRow(Table table, String jobId) {
+  static void appendRow(Table table, String jobId) {
     new JobOpener(table)
         .openJob(
             jobId,

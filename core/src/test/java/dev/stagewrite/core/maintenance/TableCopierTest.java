@@ -244,6 +244,52 @@ class TableCopierTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedCopyReservesExpiredIdOnlyIfPointerMoved(boolean isStateLost) {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      TableCopier.copyTable(fixture.table, openBackup());
+      fixture.commitJob("expired", APPEND, "b");
+      fixture.commitJob("retained", OVERWRITE, "c");
+      new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+      if (isStateLost) {
+        fixture.store.getObjects().remove(fixture.table.getLayout().getJobState("expired"));
+      }
+      Table target =
+          fixture.openHandle(
+              TestTable.runAtStep(
+                  step,
+                  wasReached,
+                  () -> {
+                    throw TestTable.createOutage();
+                  }));
+      try {
+        TableCopier.copyTable(fixture.table, Table.at(target.getEnvironment(), BACKUP));
+      } catch (StagewriteException e) {
+        assertThat(wasReached).isTrue();
+      }
+      Table backup = openBackup();
+      boolean isCopied = backup.loadHead().hasPublished("retained");
+      backup.getStore().deleteObjects(List.of(backup.getLayout().getJobState("expired")));
+      RestoreTest.appendRow(backup, "own-1");
+      RestoreTest.appendRow(backup, "own-2");
+      new VersionManager(backup).expireVersions(Duration.ZERO, 1, false);
+
+      if (isCopied) {
+        assertFailure(
+            () -> RestoreTest.appendRow(backup, "expired"),
+            ErrorCode.CORRUPT_DATA,
+            "already published as version 2");
+      } else {
+        RestoreTest.appendRow(backup, "expired");
+        assertThat(CommitResult.of(backup.loadHead(), "expired").version()).isEqualTo(4);
+      }
+    }
+  }
+
   @Test
   void replacesManifestsThatAnotherToolCopied() {
     fixture.commitJob("first", APPEND, "a");
