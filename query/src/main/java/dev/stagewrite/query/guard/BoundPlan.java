@@ -72,8 +72,8 @@ final class BoundPlan {
     if (boundByLocation.isEmpty()) {
       return matches;
     }
-    Set<String> boundLocations =
-        nodes.stream().map(BoundPlan::formatLocation).collect(Collectors.toSet());
+    Map<String, List<JsonNode>> nodesByLocation =
+        nodes.stream().collect(Collectors.groupingBy(BoundPlan::formatLocation));
     for (ObjectNode scope : listNodes(query)) {
       List<ObjectNode> expressions =
           TreeEditor.isQuery(scope)
@@ -85,14 +85,43 @@ final class BoundPlan {
         JsonNode bound = boundByLocation.get(formatLocation(expression));
         if (bound != null) {
           matches.put(expression, bound);
-          expressions.stream()
-              .filter(other -> !boundLocations.contains(formatLocation(other)))
-              .filter(other -> isSameExpression(other, expression))
-              .forEach(other -> matches.put(other, bound));
+          Map<Boolean, List<ObjectNode>> copies =
+              expressions.stream()
+                  .filter(other -> isSameExpression(other, expression))
+                  .collect(
+                      Collectors.partitioningBy(
+                          other ->
+                              isRepetition(
+                                  nodesByLocation.getOrDefault(formatLocation(other), List.of()),
+                                  bound)));
+          // If fee and detail.fee are both bound, each stands for the copies with its own names.
+          Set<List<String>> otherNames =
+              copies.getOrDefault(false, List.of()).stream()
+                  .map(TreeEditor::listColumnPaths)
+                  .filter(names -> !names.equals(TreeEditor.listColumnPaths(expression)))
+                  .collect(Collectors.toSet());
+          copies.getOrDefault(true, List.of()).stream()
+              .filter(other -> !otherNames.contains(TreeEditor.listColumnPaths(other)))
+              .forEach(other -> matches.putIfAbsent(other, bound));
         }
       }
     }
     return matches;
+  }
+
+  /**
+   * Returns whether an expression with {@code nodesAtLocation} only reads the result of {@code
+   * bound}. An implicit cast of that result has the location of the expression.
+   */
+  private static boolean isRepetition(List<JsonNode> nodesAtLocation, JsonNode bound) {
+    return nodesAtLocation.isEmpty()
+        || nodesAtLocation.stream()
+            .filter(node -> hasType(node, "OPERATOR_CAST"))
+            .map(cast -> getOperand(cast, 0))
+            .anyMatch(
+                operand ->
+                    hasType(operand, "BOUND_REF")
+                        && getResultType(operand).equals(getResultType(bound)));
   }
 
   /** Returns the calls and casts of {@code query} that the binder folded, or did not bind. */

@@ -24,8 +24,12 @@ import java.util.stream.Stream;
  */
 final class ParserRefusals {
   private static final String SPACE = "(?:\\s|--[^\\n]*+|/\\*.*?\\*/)*+";
+  private static final String IN_PREFIX = "(?is)\\bIN" + SPACE + "\\(";
+  private static final String QUERY_START = SPACE + "(?:SELECT|FROM|WITH|VALUES)\\b";
   private static final Pattern IN_LIST_PATTERN =
-      Pattern.compile("(?is)\\bIN" + SPACE + "\\((?!" + SPACE + "(?:SELECT|FROM|WITH|VALUES)\\b)");
+      Pattern.compile(IN_PREFIX + "(?!(?:" + SPACE + "\\()*+" + QUERY_START + ")");
+  private static final Pattern IN_NESTED_QUERY_PATTERN =
+      Pattern.compile(IN_PREFIX + "(?=(?:" + SPACE + "\\()++" + QUERY_START + ")");
   private static final Pattern NESTED_WITH_PATTERN =
       Pattern.compile("(?is)\\)(?=(?:" + SPACE + "\\()++" + SPACE + "WITH\\b)");
   private static final Pattern BLOCK_COMMENT_PATTERN = Pattern.compile("(?s)/\\*.*?\\*/");
@@ -36,7 +40,7 @@ final class ParserRefusals {
   /** Checks {@code sql}, whose tree is {@code query}. */
   static void checkText(Engine engine, String sql, JsonNode query) {
     if (query.findValuesAsText("subquery_type").contains("ANY")
-        && parseVariants(engine, sql, IN_LIST_PATTERN, MARKER_NAME + ", ")
+        && parseMarkedLists(engine, sql)
             .flatMap(variant -> listNodes(variant).stream())
             .anyMatch(ParserRefusals::isListOfOnePredicate)) {
       throw StagewriteException.ofInvalidInput(
@@ -72,6 +76,21 @@ final class ParserRefusals {
 
   private static long countUnicodeSpaces(JsonNode tree) {
     return PlanJson.UNICODE_SPACE_PATTERN.matcher(tree.toString()).results().count();
+  }
+
+  /**
+   * Parses {@code sql} with a marker as the first item of its IN lists. All lists share one
+   * variant, except where the parentheses can hold a query, in which a marker is a syntax error.
+   */
+  static Stream<JsonNode> parseMarkedLists(Engine engine, String sql) {
+    String insertion = MARKER_NAME + ", ";
+    JsonNode variant =
+        PlanJson.parseSql(engine, IN_LIST_PATTERN.matcher(sql).replaceAll("$0" + insertion));
+    return Stream.concat(
+        variant.path("error").asBoolean()
+            ? parseVariants(engine, sql, IN_LIST_PATTERN, insertion)
+            : Stream.of(variant),
+        parseVariants(engine, sql, IN_NESTED_QUERY_PATTERN, insertion));
   }
 
   /** Parses {@code sql} once for each match of {@code pattern}, with {@code insertion} after it. */

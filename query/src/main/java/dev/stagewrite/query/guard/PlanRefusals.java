@@ -77,11 +77,25 @@ final class PlanRefusals {
         plan.findNodes(node -> hasType(node, "BOUND_AGGREGATE")).stream()
             .map(node -> PlanJson.getFunctionName(node).replace("count_star", "count"))
             .collect(Collectors.toSet());
-    if (listSubqueryNodes(query)
-        .anyMatch(select -> unnestsUngroupedAggregate(select, aggregateNames))) {
+    if (!plan.findNodes(PlanRefusals::mayUnnestCorrelatedAggregate).isEmpty()
+        && listSubqueryNodes(query)
+            .anyMatch(select -> unnestsUngroupedAggregate(select, aggregateNames))) {
       throw StagewriteException.ofInvalidInput(
           "In a correlated subquery, unnest() beside an aggregate over no rows is NULL in DuckDB. Select the list in the subquery, and unnest it outside");
     }
+  }
+
+  /** A correlated aggregate is grouped by the outer keys, or joined with them, below the unnest. */
+  private static boolean mayUnnestCorrelatedAggregate(JsonNode operator) {
+    if (!hasType(operator, "LOGICAL_UNNEST")) {
+      return false;
+    }
+    JsonNode input = getOperand(operator, 0);
+    while (hasType(input, "LOGICAL_UNNEST") || hasType(input, "LOGICAL_FILTER")) {
+      input = getOperand(input, 0);
+    }
+    return !(hasType(input, "LOGICAL_AGGREGATE_AND_GROUP_BY") && input.path("groups").isEmpty())
+        && input.findValuesAsText("type").contains("BOUND_AGGREGATE");
   }
 
   /**

@@ -20,11 +20,11 @@ import java.util.stream.Stream;
 final class QueryGuards {
   private final TreeEditor trees;
   private final OuterAsofGuard asofGuard;
-  private final boolean hasUnion;
+  private final boolean hasUnionInCte;
   private int randomCallCount;
 
   QueryGuards(TreeEditor trees, JsonNode query) {
-    hasUnion = listNodes(query).stream().anyMatch(node -> hasType(node, "SET_OPERATION_NODE"));
+    hasUnionInCte = query.findValues("cte_map").stream().anyMatch(QueryGuards::hasUnion);
     this.trees = trees;
     asofGuard = new OuterAsofGuard(trees);
   }
@@ -61,14 +61,17 @@ final class QueryGuards {
 
   /** In a recursive term, a LIMIT without ORDER BY counts each branch of a union on its own. */
   private void refuseRecursiveLimit(JsonNode cte) {
-    if (hasUnion
-        && listNodes(cte.path("right")).stream()
-            .map(node -> node.path("modifiers").valueStream().map(PlanJson::getType).toList())
-            .anyMatch(
-                types -> types.contains("LIMIT_MODIFIER") && !types.contains("ORDER_MODIFIER"))) {
+    if (listNodes(cte.path("right")).stream()
+        .filter(node -> node.has("modifiers") && (hasUnionInCte || hasUnion(node)))
+        .map(node -> node.path("modifiers").valueStream().map(PlanJson::getType).toList())
+        .anyMatch(types -> types.contains("LIMIT_MODIFIER") && !types.contains("ORDER_MODIFIER"))) {
       throw StagewriteException.ofInvalidInput(
           "In a recursive CTE, a LIMIT over a UNION keeps too many rows in DuckDB; put ORDER BY before the LIMIT");
     }
+  }
+
+  private static boolean hasUnion(JsonNode query) {
+    return listNodes(query).stream().anyMatch(node -> hasType(node, "SET_OPERATION_NODE"));
   }
 
   /** As a sort key, #n counts an unnested struct as one column, and n counts its fields. */

@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Parses, builds and prints the JSON form of DuckDB's unbound syntax trees. */
 final class TreeEditor {
@@ -154,11 +156,30 @@ final class TreeEditor {
         .anyMatch(node -> FunctionRules.VOLATILE_FUNCTIONS.contains(getFunctionName(node)));
   }
 
-  /** Compares two expressions without their aliases, locations and the qualifiers of columns. */
+  /**
+   * Compares two expressions without their aliases, locations and the qualifiers that one omits.
+   */
   static boolean isSameExpression(JsonNode first, JsonNode second) {
     return first.path("type").equals(second.path("type"))
         && getFunctionName(first).equals(getFunctionName(second))
-        && normalizeExpression(first).equals(normalizeExpression(second));
+        && normalizeExpression(first).equals(normalizeExpression(second))
+        && hasCompatibleQualifiers(listColumnPaths(first), listColumnPaths(second));
+  }
+
+  private static boolean hasCompatibleQualifiers(List<String> first, List<String> second) {
+    return IntStream.range(0, first.size())
+        .allMatch(
+            index ->
+                first.get(index).endsWith(second.get(index))
+                    || second.get(index).endsWith(first.get(index)));
+  }
+
+  /** Returns each column reference of {@code expression} in lower case, as {@code ."t"."a"}. */
+  static List<String> listColumnPaths(JsonNode expression) {
+    return expression.findValues("column_names").stream()
+        .map(names -> names.valueStream().map(name -> "." + name).collect(Collectors.joining()))
+        .map(path -> path.toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   private static JsonNode normalizeExpression(JsonNode expression) {
@@ -167,6 +188,9 @@ final class TreeEditor {
       node.remove(List.of("alias", "query_location", "query_location_length", "qualified_name"));
       if (node.has("function_name")) {
         node.put("function_name", getFunctionName(node));
+      }
+      if (node.has("type_name")) {
+        node.put("type_name", node.path("type_name").asText().toLowerCase(Locale.ROOT));
       }
       if (node.has("column_names")) {
         node.put("column_names", getColumnName(node).toLowerCase(Locale.ROOT));

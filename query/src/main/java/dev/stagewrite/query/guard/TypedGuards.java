@@ -197,9 +197,15 @@ final class TypedGuards {
     return getOperand(bound, findZoneIndex(bound));
   }
 
+  /** JSON is VARCHAR with an alias, but has its own casts, which remove the quotes of a string. */
+  private static boolean isText(JsonNode bound) {
+    return getTypeId(bound).equals("VARCHAR")
+        && !getResultType(bound).at("/type_info/alias").asText().equals("JSON");
+  }
+
   private static boolean mayHaveUtcOffset(JsonNode bound) {
     JsonNode text = getZoneText(bound);
-    return getTypeId(text).equals("VARCHAR")
+    return isText(text)
         && (!isConstant(text) || UTC_OFFSET_PATTERN.matcher(getConstantText(text)).find());
   }
 
