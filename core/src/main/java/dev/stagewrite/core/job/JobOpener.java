@@ -226,8 +226,7 @@ public final class JobOpener {
   }
 
   private void checkTableUuid(String jobId, JobState state) {
-    // A job that was aborted before it created its table has no UUID.
-    if (table.isInCatalog() && (state.tableUuid() != null || state.abortReason() == null)) {
+    if (table.isInCatalog() && !JobStateMachine.isAbortedBeforeTableCreation(state)) {
       new StateReconciler(table, jobId).checkTableUuid(state, table.findHead());
     }
   }

@@ -52,9 +52,15 @@ public final class JobStateMachine {
             .filter(found -> StateReconciler.belongsToTable(found.state(), head))
             .or(() -> head.flatMap(this::findOutcomeUnderOtherName))
             .or(() -> stored);
-    outcome.ifPresent(
-        found -> new StateReconciler(table, jobId).checkTableUuid(found.state(), head));
+    outcome
+        .filter(found -> !isAbortedBeforeTableCreation(found.state()))
+        .ifPresent(found -> new StateReconciler(table, jobId).checkTableUuid(found.state(), head));
     return outcome;
+  }
+
+  /** Returns whether the job was aborted before its catalog table existed, and so has no UUID. */
+  static boolean isAbortedBeforeTableCreation(JobState state) {
+    return state.tableUuid() == null && state.abortReason() != null;
   }
 
   /**
@@ -151,13 +157,20 @@ public final class JobStateMachine {
 
   /** Aborts the job unless it committed, and returns its final state. */
   public JobState abortJob(String reason) {
-    new StateReconciler(table, jobId).reconcileState();
+    Optional<TableHead> head = new StateReconciler(table, jobId).reconcileState().head();
     while (true) {
       Observation current = resolveState();
       if (current.state().hasEnded()) {
         return current.state();
       }
-      writeState(current, current.state().toAborted(reason));
+      JobState state = current.state();
+      writeState(
+          current,
+          head.filter(found -> StateReconciler.belongsToTable(state, head))
+              .flatMap(this::findOutcomeUnderOtherName)
+              .map(found -> found.state().result())
+              .map(result -> state.toCommitted(result, requireNonNull(state.tableUuid())))
+              .orElseGet(() -> state.toAborted(reason)));
     }
   }
 }

@@ -76,6 +76,31 @@ class CatalogJobIdTest {
   }
 
   @Test
+  void abortReportsCommitUnderAnotherName() {
+    fixture.commitJob("base", APPEND, "a");
+    fixture.stageJob("job", APPEND, "b");
+    catalog.backend.renameTable(INVOICES, CHARGES);
+    CommitResult result = commitJob(CHARGES, "job", APPEND);
+    commitJob(CHARGES, "next", APPEND);
+    catalog.backend.renameTable(CHARGES, INVOICES);
+    engine.expireVersion(result.version());
+
+    assertThat(new JobStateMachine(openTable(INVOICES), "job").abortJob("test").result())
+        .isEqualTo(result);
+  }
+
+  @Test
+  void jobAbortedBeforeItsTableExistsStaysAborted() {
+    new JobOpener(fixture.table).abortUnopenedJob("job", StateReconciler.UNKNOWN, "test");
+    JobStateMachine stateMachine = new JobStateMachine(fixture.table, "job");
+    assertThat(stateMachine.abortJob("again").abortReason()).isEqualTo("test");
+
+    fixture.commitJob("other", APPEND, "a");
+
+    assertThat(stateMachine.readState().state().abortReason()).isEqualTo("test");
+  }
+
+  @Test
   void copiedPropertyIsNoEvidenceOfCommit() {
     fixture.commitJob("job", APPEND, "a");
     catalog.backend.createTable(
