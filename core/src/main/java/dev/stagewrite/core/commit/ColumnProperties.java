@@ -3,6 +3,7 @@ package dev.stagewrite.core.commit;
 import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,19 +52,29 @@ final class ColumnProperties {
                   addFields(
                       NameMappingParser.fromJson(mapping).asMappedFields(),
                       MappingUtil.create(schema).asMappedFields(),
-                      metadata.lastColumnId()))));
+                      metadata.lastColumnId(),
+                      !metadata.snapshots().isEmpty()))));
     }
     return changes;
   }
 
   /**
-   * Adds the fields of {@code current} above {@code lastUsedId}. Each takes its name from any
-   * other.
+   * Adds the fields of {@code current} above {@code lastUsedId}. With {@code keepsNames}, a field
+   * whose name is already mapped is omitted, because the imported files of every snapshot depend on
+   * that entry. Otherwise it takes the name.
    */
   private static MappedFields addFields(
-      @Nullable MappedFields existing, MappedFields current, int lastUsedId) {
+      @Nullable MappedFields existing, MappedFields current, int lastUsedId, boolean keepsNames) {
     List<MappedField> added =
-        current.fields().stream().filter(field -> field.id() > lastUsedId).toList();
+        current.fields().stream()
+            .filter(field -> field.id() > lastUsedId)
+            .filter(
+                field ->
+                    !keepsNames
+                        || existing == null
+                        || existing.fields().stream()
+                            .allMatch(other -> Collections.disjoint(other.names(), field.names())))
+            .toList();
     List<MappedField> fields = new ArrayList<>();
     for (MappedField field : existing == null ? List.<MappedField>of() : existing.fields()) {
       Set<String> names = new TreeSet<>(field.names());
@@ -75,7 +86,8 @@ final class ColumnProperties {
               names,
               match == null || match.nestedMapping() == null
                   ? field.nestedMapping()
-                  : addFields(field.nestedMapping(), match.nestedMapping(), lastUsedId)));
+                  : addFields(
+                      field.nestedMapping(), match.nestedMapping(), lastUsedId, keepsNames)));
     }
     fields.addAll(added);
     return MappedFields.of(fields);

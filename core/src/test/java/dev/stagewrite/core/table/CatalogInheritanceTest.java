@@ -245,6 +245,31 @@ class CatalogInheritanceTest {
     assertThat(properties).doesNotContainKey("write.metadata.metrics.column.region");
   }
 
+  @Test
+  void retypedColumnKeepsNameMappingOfEarlierVersions() {
+    catalog.backend.createTable(
+        INVOICES,
+        TestTable.SCHEMA,
+        PartitionSpec.unpartitioned(),
+        Map.of(
+            "schema.name-mapping.default",
+            NameMappingParser.toJson(MappingUtil.create(TestTable.SCHEMA))));
+    engine.appendRow("a");
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(1, "amount", Types.StringType.get()),
+            Types.NestedField.optional(2, "fee", Types.IntegerType.get()));
+
+    new Committer(fixture.openJob("job", WriteMode.OVERWRITE, schema, 0)).commitJob();
+
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            fixture.table.loadHead().metadata().properties().get("schema.name-mapping.default"));
+    assertThat(List.of("region", "amount", "fee"))
+        .map(name -> mapping.asMappedFields().id(name))
+        .containsExactly(1, 2, 4);
+  }
+
   private List<String> listManifestPaths() {
     return fixture
         .table
