@@ -5,7 +5,7 @@ name.
 
 **Cause.** A check names its table by the last segment of the location.
 
-**Fix.** `copy` records the old name in the table property `stagewrite.former-names` if a check contains it, and that name stays
+**Fix.** `copy` records the old name in the table property `stagewrite.former-names` if a check contains it, and in stored checks that name stays
 bound to the table.
 
 **Test.** `StoredChecksTest.copyRecordsNameThatChecksUse`, and `InspectionTest.storedCheckFindsCopyUnderAnotherName`.

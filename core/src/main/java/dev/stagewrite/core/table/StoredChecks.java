@@ -4,11 +4,12 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,7 @@ public final class StoredChecks {
     String name = Location.parse(source.location()).getName();
     if (name.equalsIgnoreCase(target.getName())
         || selectChecks(source.properties()).values().stream()
-            .noneMatch(
-                sql -> sql.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)))) {
+            .noneMatch(sql -> containsName(sql, name))) {
       return Map.of();
     }
     Set<String> names = readFormerNames(source);
@@ -62,6 +62,25 @@ public final class StoredChecks {
             metadata.property(FORMER_NAMES_PROPERTY, "[]").getBytes(StandardCharsets.UTF_8),
             String[].class));
     return names;
+  }
+
+  /** Returns whether {@code sql} is a stored check of the table. */
+  public static boolean isStoredCheck(TableMetadata metadata, String sql) {
+    return selectChecks(metadata.properties()).containsValue(sql);
+  }
+
+  /**
+   * Returns whether {@code sql} has {@code name} in any letter case, other than as part of a longer
+   * identifier. A match need not be a table reference.
+   */
+  public static boolean containsName(String sql, String name) {
+    return Stream.of(name, name.replace("\"", "\"\""), name.replace("'", "''"))
+        .map(
+            spelling ->
+                Pattern.compile(
+                    "(?<![A-Za-z0-9_])" + Pattern.quote(spelling) + "(?![A-Za-z0-9_])",
+                    Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE))
+        .anyMatch(pattern -> pattern.matcher(sql).find());
   }
 
   private static Map<String, String> selectChecks(Map<String, String> properties) {

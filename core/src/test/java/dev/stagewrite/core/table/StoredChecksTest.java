@@ -52,6 +52,16 @@ class StoredChecksTest {
         .containsExactly("invoices");
   }
 
+  @Test
+  void copyRecordsNoNameThatIsPartOfAnotherIdentifier() {
+    commitProperties("first", Map.of(CHECK, "FROM t WHERE invoices_count < old_invoices"));
+    Table backup = Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/monday"));
+
+    TableCopier.copyTable(fixture.table, backup);
+
+    assertThat(StoredChecks.readFormerNames(backup.loadHead().metadata())).isEmpty();
+  }
+
   private String commitProperties(String jobId, Map<String, String> properties) {
     new JobOpener(fixture.table)
         .openJob(

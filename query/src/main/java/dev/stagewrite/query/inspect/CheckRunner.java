@@ -9,13 +9,15 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.commit.VersionChecker;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.StoredChecks;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.planner.CheckBinder;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,14 +63,22 @@ public final class CheckRunner implements VersionChecker {
             check.strip(),
             new String(Json.encodeValue(result.rows()), UTF_8));
       }
-      if (ResultFiles.hasResult(job)
-          && Stream.of(
-                  CheckBinder.BASE_NAME,
-                  job.getTable().getLocation().getName().replace("\"", "\"\""))
-              .noneMatch(
-                  name -> check.toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT)))) {
+      if (ResultFiles.hasResult(job) && !mayDependOnHead(check, proposal)) {
         passedChecks.add(check);
       }
     }
+  }
+
+  /** Returns whether {@code check} has {@code base}, or a present or former name of the table. */
+  private boolean mayDependOnHead(String check, Proposal proposal) {
+    Table table = job.getTable();
+    Location file = proposal.metadataFile();
+    Predicate<String> isNamed = name -> StoredChecks.containsName(check, name);
+    return isNamed.test(CheckBinder.BASE_NAME)
+        || isNamed.test(table.getLocation().getName())
+        || StoredChecks.readFormerNames(
+                Table.parseMetadata(file, table.getStore().readObject(file)))
+            .stream()
+            .anyMatch(isNamed);
   }
 }

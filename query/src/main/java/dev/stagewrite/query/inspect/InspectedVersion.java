@@ -103,23 +103,31 @@ final class InspectedVersion {
         : new Session(QueryRequest.DEFAULT_TIME_ZONE, table.getEnvironment().clock().millis());
   }
 
-  /** Opens the tables that {@code sql} names. */
-  Map<String, InputSource> openSources(Engine engine, String sql) {
+  /**
+   * Opens the tables that {@code sql} names, which is the possibly normalized {@code requestSql}.
+   */
+  Map<String, InputSource> openSources(Engine engine, String sql, String requestSql) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     names.addAll(PlanJson.parseSql(engine, sql).findValuesAsText("table_name"));
     Map<String, InputSource> sources = new TreeMap<>();
-    names.forEach(name -> openSource(name).ifPresent(source -> sources.put(name, source)));
+    boolean isStoredCheck = StoredChecks.isStoredCheck(metadata, requestSql);
+    Set<String> formerNames = StoredChecks.readFormerNames(metadata);
+    for (String name : names) {
+      // A former name precedes an input only in a stored check, where it was the table's name.
+      boolean isFormerName = formerNames.contains(name);
+      openSource(name, isFormerName && isStoredCheck)
+          .or(() -> isFormerName ? openSource(name, true) : Optional.empty())
+          .ifPresent(source -> sources.put(name, source));
+    }
     return sources;
   }
 
-  private Optional<InputSource> openSource(String name) {
+  private Optional<InputSource> openSource(String name, boolean isTableAlias) {
     boolean isResult = name.equalsIgnoreCase(PinnedInput.TABLE_NAME);
     if (isResult && job != null && ResultFiles.hasResult(job)) {
       return Optional.of(new FilteredSource(openSnapshot(name, snapshot), resultFilter));
     }
-    if (isResult
-        || name.equalsIgnoreCase(table.getLocation().getName())
-        || StoredChecks.readFormerNames(metadata).contains(name)) {
+    if (isResult || name.equalsIgnoreCase(table.getLocation().getName()) || isTableAlias) {
       return Optional.of(openSnapshot(name, snapshot));
     }
     if (job == null) {

@@ -38,7 +38,7 @@ public final class InspectionPlanner {
     }
     try (Engine engine = version.getSession().openEngine(ScratchDirectory.getDefaultRoot(), 1)) {
       String sql = SelectStatement.parse(engine, request.sql()).sql();
-      Map<String, InputSource> sources = version.openSources(engine, sql);
+      Map<String, InputSource> sources = version.openSources(engine, sql, request.sql());
       List<Column> columns =
           new LocalQuery(environment, engine, sql, sources).describeResult().columns();
       JobDefinition job =

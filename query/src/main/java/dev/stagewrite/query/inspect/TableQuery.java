@@ -109,7 +109,7 @@ public final class TableQuery implements QueryEvaluator {
         session.openEngine(
             EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot())
                 .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
-      Map<String, InputSource> sources = version.openSources(engine, request.sql());
+      Map<String, InputSource> sources = version.openSources(engine, request.sql(), request.sql());
       return new LocalQuery(environment, engine, request.sql(), sources)
           .runQuery(
               () ->

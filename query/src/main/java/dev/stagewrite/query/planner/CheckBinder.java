@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 
@@ -34,22 +35,33 @@ public final class CheckBinder {
       Optional<TableHead> head,
       Schema schema,
       Map<String, InputSource> inputs) {
+    List<String> storedChecks =
+        TableProperties.listChecks(head, request.properties(), request.mode());
     List<String> checks = new ArrayList<>(request.checks());
-    checks.addAll(TableProperties.listChecks(head, request.properties(), request.mode()));
+    checks.addAll(storedChecks);
     if (checks.isEmpty()) {
       return;
     }
-    Map<String, List<Column>> schemas = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    schemas.put(PinnedInput.TABLE_NAME, toColumns(schema));
-    schemas.put(request.table().getName(), toColumns(schema));
-    head.map(found -> StoredChecks.readFormerNames(found.metadata()))
-        .ifPresent(names -> names.forEach(name -> schemas.put(name, toColumns(schema))));
-    Map<String, InputSource> visibleInputs = new HashMap<>(inputs);
-    visibleInputs.keySet().removeIf(schemas::containsKey);
-    visibleInputs.forEach((name, source) -> schemas.put(name, source.getColumns()));
-    schemas.putIfAbsent(
-        BASE_NAME, toColumns(head.map(found -> found.metadata().schema()).orElse(schema)));
+    Set<String> formerNames =
+        head.map(found -> StoredChecks.readFormerNames(found.metadata())).orElse(Set.of());
     for (String check : checks) {
+      boolean isStored = storedChecks.contains(check);
+      boolean isInherited =
+          isStored
+              && head.filter(found -> StoredChecks.isStoredCheck(found.metadata(), check))
+                  .isPresent();
+      Map<String, List<Column>> schemas = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      schemas.put(PinnedInput.TABLE_NAME, toColumns(schema));
+      schemas.put(request.table().getName(), toColumns(schema));
+      if (isInherited) {
+        formerNames.forEach(name -> schemas.put(name, toColumns(schema)));
+      }
+      Map<String, InputSource> visibleInputs = new HashMap<>(inputs);
+      visibleInputs.keySet().removeIf(schemas::containsKey);
+      visibleInputs.forEach((name, source) -> schemas.put(name, source.getColumns()));
+      schemas.putIfAbsent(
+          BASE_NAME, toColumns(head.map(found -> found.metadata().schema()).orElse(schema)));
+      formerNames.forEach(name -> schemas.putIfAbsent(name, toColumns(schema)));
       try (Engine engine = session.openEngine(PlanningEngineCache.chooseScratchRoot(), 1)) {
         SelectStatement statement = SelectStatement.parse(engine, check);
         new BoundQuery(
@@ -58,9 +70,18 @@ public final class CheckBinder {
                 schemas)
             .findColumnsRead()
             .forEach(
-                (name, columns) ->
-                    Optional.ofNullable(visibleInputs.get(name))
-                        .ifPresent(input -> input.checkColumns(columns)));
+                (name, columns) -> {
+                  InputSource input = visibleInputs.get(name);
+                  if (input == null) {
+                    return;
+                  }
+                  if (isStored && formerNames.contains(name)) {
+                    throw StagewriteException.ofInvalidInput(
+                        "'%s' is both an input and a former name of the table, so a new stored check cannot read it. Rename the input",
+                        name);
+                  }
+                  input.checkColumns(columns);
+                });
       } catch (StagewriteException e) {
         throw new StagewriteException(
             e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);

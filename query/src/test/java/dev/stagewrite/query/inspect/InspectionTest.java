@@ -325,6 +325,53 @@ class InspectionTest {
         .isEqualTo(6);
   }
 
+  /** Copies a table with the stored {@code check} from the name {@code events} to another. */
+  private void copyTableWithCheck(String check) {
+    table = Location.of(root.resolve("source/events"));
+    createCheckingCommitter(
+            stageJob(
+                createRequest("first", "SELECT id FROM events")
+                    .withProperties(Map.of("stagewrite.check.unique", check))))
+        .commitJob();
+    Table source = Table.at(environment, table);
+    table = Location.of(root.resolve("restored"));
+    TableCopier.copyTable(source, Table.at(environment, table));
+  }
+
+  @Test
+  void formerNameHidesNoInputFromCheckOfJob() {
+    copyTableWithCheck("SELECT id FROM events GROUP BY id HAVING count(*) > 1");
+    String check = "SELECT id FROM events EXCEPT SELECT id FROM t";
+    QueryRequest partial = createRequest("partial", "FROM events WHERE id < 3");
+
+    assertThatThrownBy(
+            createCheckingCommitter(stageJob(partial.withChecks(List.of(check))))::commitJob)
+        .hasMessageContainingAll("was not committed", "EXCEPT");
+    assertThatThrownBy(
+            () ->
+                stageJob(
+                    createRequest("ambiguous", "FROM events")
+                        .withProperties(Map.of("stagewrite.check.complete", check))))
+        .hasMessageContaining("both an input and a former name");
+    Job duplicate = stageJob(createRequest("duplicate", "FROM events").withMode(WriteMode.APPEND));
+    assertThatThrownBy(createCheckingCommitter(duplicate)::commitJob)
+        .hasMessageContainingAll("was not committed", "GROUP BY");
+  }
+
+  @Test
+  void checkOfFormerNameRunsAgainOnNewHead() {
+    copyTableWithCheck("SELECT id FROM events GROUP BY id HAVING count(*) > 1");
+    Committer loser =
+        createCheckingCommitter(
+            stageJob(createRequest("loser", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND)));
+    loser.checkVersion();
+    createCheckingCommitter(
+            stageJob(createRequest("winner", "SELECT 99::BIGINT AS id").withMode(WriteMode.APPEND)))
+        .commitJob();
+
+    assertThatThrownBy(loser::commitJob).hasMessageContaining("{\"id\":99}");
+  }
+
   @Test
   void queryReadsOnlyTheFilesThatItNeeds() throws IOException {
     for (int day = 0; day < 3; day++) {
