@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +64,11 @@ public record InputInventory(Map<String, Entry> inputs) {
               List<ObjectInfo> listedFiles = List.of();
               try {
                 Entry current =
-                    locator
-                        .locateInput(name, Objects.requireNonNull(locationsByName.get(name)))
-                        .toInventoryEntry();
+                    createEntry(
+                        name,
+                        locator.locateInput(
+                            name, Objects.requireNonNull(locationsByName.get(name))),
+                        pinned.version());
                 listedFiles = current.files();
                 describeAdditions(pinned, current)
                     .ifPresent(
@@ -88,8 +91,20 @@ public record InputInventory(Map<String, Entry> inputs) {
     return warnings;
   }
 
+  /** Resolves {@code version} as a new plan would, because a tag or branch can move. */
+  private static Entry createEntry(
+      String name, InputLocator.Content content, @Nullable String version) {
+    TableMetadata metadata = content.metadata();
+    return metadata == null || version == null
+        ? content.toInventoryEntry()
+        : new Entry(
+            List.of(),
+            SnapshotSelector.selectSnapshot(name, metadata, version).snapshotId(),
+            version);
+  }
+
   private static Optional<String> describeAdditions(Entry pinned, Entry current) {
-    if (pinned.version() == null && !Objects.equals(pinned.snapshotId(), current.snapshotId())) {
+    if (!Objects.equals(pinned.snapshotId(), current.snapshotId())) {
       return Optional.of("the snapshot " + current.snapshotId());
     }
     Set<Location> pinnedLocations =
