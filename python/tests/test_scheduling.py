@@ -88,6 +88,7 @@ def test_refuses_clear_that_reuses_generation(client, table):
     publish_generation(client, query, RETRY_OF_CLEARED)
     with pytest.raises(stagewrite.InvalidInputError, match="Clear the task again"):
         publish_generation(client, query, CLEARED)
+    assert list_row_counts(client, table) == [1]
 
 
 def create_csv_query(table, mode, file, charge):
@@ -104,6 +105,7 @@ def test_refuses_other_options_after_committed_append(client, table):
     publish_once(client, create_query(table, "append", 1), INITIAL)
     with pytest.raises(stagewrite.InvalidInputError, match="other options"):
         publish_once(client, create_query(table, "append", 2), CLEARED)
+    assert list_row_counts(client, table) == [1]
 
 
 @pytest.mark.parametrize(("publish_query", "mode"), STRATEGIES)
@@ -127,6 +129,33 @@ def test_continues_job_only_on_same_inputs(
     assert cluster.read_rows(table) == [[200 if is_changed else 10]]
 
 
+@pytest.mark.parametrize("is_tag_moved", [False, True])
+def test_continues_job_only_if_tag_has_same_snapshot(
+    cluster, client, table, is_tag_moved
+):
+    input_table = f"{table}_rates"
+    tag_arguments = ("tag", "--table", input_table, "--name", "approved")
+    client.run_job(Query(table=input_table, sql="SELECT 10 AS charge"), "first")
+    cluster.run_command(*tag_arguments)
+    query = Query(
+        table=table,
+        sql="FROM r",
+        inputs={"r": input_table},
+        input_versions={"r": "approved"},
+    )
+    job_id = INITIAL.format_job_id(INITIAL.generation)
+    client.run_job(query, job_id, should_commit=False)
+    client.run_job(Query(table=input_table, sql="SELECT 200 AS charge"), "second")
+    if is_tag_moved:
+        cluster.run_command(*tag_arguments, "--delete")
+        cluster.run_command(*tag_arguments)
+
+    progress = publish_generation(client, query, INITIAL)
+
+    assert (progress.key.job_id != job_id) == is_tag_moved
+    assert cluster.read_rows(table) == [[200 if is_tag_moved else 10]]
+
+
 def test_republishes_overwrite_whose_input_changed(cluster, client, table, tmp_path):
     for charge in (10, 200):
         query = create_csv_query(table, "overwrite", tmp_path / "rates.csv", charge)
@@ -140,6 +169,7 @@ def test_refuses_append_that_may_be_retry_or_clear(client, table, tmp_path):
     changed_query = create_csv_query(table, "append", file, 200)
     with pytest.raises(stagewrite.InvalidInputError, match="retry or a clear"):
         publish_generation(client, changed_query, INITIAL)
+    assert list_row_counts(client, table) == [1]
 
 
 def test_refuses_query_of_shifted_map_index(client, table):
@@ -149,6 +179,31 @@ def test_refuses_query_of_shifted_map_index(client, table):
     with pytest.raises(stagewrite.InvalidInputError, match="map_index=1"):
         publish_once(client, queries[1], replace(INITIAL, map_index=2))
     assert list_row_counts(client, table) == [1, 3]
+
+
+@pytest.mark.parametrize("dag_id", ["nightly", "a" * 100, "夜"])
+def test_refuses_query_of_map_index_after_gap(client, table, dag_id):
+    query = create_query(table, "append", 1)
+    task_key = (dag_id, "load", "run")
+    publish_once(client, query, replace(INITIAL, task_key=task_key, map_index=900))
+    with pytest.raises(stagewrite.InvalidInputError, match="map_index=900"):
+        publish_once(client, query, replace(CLEARED, task_key=task_key, map_index=0))
+    assert list_row_counts(client, table) == [1]
+
+    other_run_key = (dag_id, "load", "run-2")
+    publish_once(client, query, replace(INITIAL, task_key=other_run_key, map_index=0))
+    assert list_row_counts(client, table) == [1, 2]
+
+
+def test_aborts_open_job_of_shifted_map_index(client, table):
+    query = create_query(table, "append", 1)
+    open_job_id = replace(INITIAL, map_index=1).format_job_id(0)
+    client.run_job(query, open_job_id, should_commit=False)
+
+    publish_once(client, query, replace(CLEARED, map_index=0))
+
+    assert client.compare_job(query, open_job_id).status == "ABORTED"
+    assert list_row_counts(client, table) == [1]
 
 
 def test_does_not_repeat_query_of_own_table_under_other_name(cluster, client, tmp_path):

@@ -14,6 +14,7 @@ from stagewrite.errors import StagewriteError, create_error
 from stagewrite.query import Query
 from stagewrite.responses import (
     JobComparison,
+    JobList,
     JobProfile,
     JobProgress,
     QueryExplanation,
@@ -163,6 +164,15 @@ class Client:
             JobComparison,
             processing_timeout_seconds=_PLANNING_TIMEOUT_SECONDS,
         )
+
+    def list_job_ids(self, table: str, job_id_prefix: str = "") -> list[str]:
+        """Return the ids of a table's stored jobs that start with `job_id_prefix`."""
+        return self._transport.call_operation(
+            "jobs",
+            {"table": table, "jobIdPrefix": job_id_prefix},
+            JobList,
+            processing_timeout_seconds=_PLANNING_TIMEOUT_SECONDS,
+        ).job_ids
 
     def reads_own_table(self, query: Query) -> bool:
         """Plan `query`, and return whether an input is its table, under any name."""

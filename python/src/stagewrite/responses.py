@@ -90,6 +90,12 @@ class JobComparison(_Response):
     has_same_inputs: bool
 
 
+class JobList(_Response):
+    """The ids of stored jobs, in alphabetical order."""
+
+    job_ids: list[str]
+
+
 class QueryExplanation(_Response):
     """The part of a query's plan that decides whether it can be published twice."""
 

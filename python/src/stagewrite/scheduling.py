@@ -16,6 +16,9 @@ from stagewrite.errors import AuthenticationError, InvalidInputError
 from stagewrite.query import Query
 from stagewrite.responses import JobComparison, JobProgress
 
+# Airflow's max_map_length is 1024 by default.
+_MAP_INDEX_LIMIT = 100_000
+
 
 @dataclass(frozen=True)
 class TaskAttempt:
@@ -43,14 +46,17 @@ class TaskAttempt:
         if self.map_index is not None:
             key.append(str(self.map_index))
         digest = hashlib.sha256(json.dumps(key).encode()).hexdigest()
-        words = re.findall("[A-Za-z0-9]+", " ".join(key)) or ["task"]
-        return f"{'-'.join(words)[:96]}.{digest[:16]}.{index}"
+        return f"{_format_job_id_prefix(key) or 'task'}.{digest[:16]}.{index}"
 
     def generate_job_ids(self, generation: int) -> Iterator[str]:
         """Yield the ids of a generation's jobs, each of which replaces the previous."""
         first_id = self.format_job_id(generation)
         yield first_id
         yield from (f"{first_id}.{number}" for number in itertools.count(1))
+
+
+def _format_job_id_prefix(key: Sequence[str]) -> str:
+    return "-".join(re.findall("[A-Za-z0-9]+", " ".join(key)))[:96]
 
 
 def is_idempotent(query: Query) -> bool:
@@ -165,30 +171,43 @@ def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
 def _check_other_map_indexes(
     client: Client, query: Query, attempt: TaskAttempt
 ) -> None:
-    """Refuse a query that another index has run, before a clear shifted the indexes."""
+    """Refuse a query that another index has published, before a clear shifted them.
+
+    An unfinished job with this query is aborted, because its index may no longer exist.
+    """
     if attempt.map_index is None:
         return
-    for map_index in itertools.count():
-        if map_index == attempt.map_index:
-            continue
-        other_attempt = replace(attempt, map_index=map_index)
-        for index in itertools.count():
-            job_id = other_attempt.format_job_id(index)
-            comparison = client.compare_job(query, job_id)
-            if comparison.status is None:
-                break
-            if (
-                comparison.has_same_options
-                and comparison.status != "ABORTED"
-                and client.get_progress(query.table, job_id).phase != "ROLLED_BACK"
-            ):
-                raise InvalidInputError(
-                    f"Job {job_id!r} of map_index={map_index} has the same query as "
-                    f"map_index={attempt.map_index}, so its rows would count twice. "
-                    "If that is intended, set republish_on_clear=True"
-                )
-        if index == 0 and map_index > attempt.map_index:
+    for map_index, job_id in _list_mapped_jobs(client, query.table, attempt):
+        if (
+            map_index != attempt.map_index
+            and client.compare_job(query, job_id).has_same_options
+            and client.abort_job(query.table, job_id).phase == "COMMITTED"
+        ):
+            raise InvalidInputError(
+                f"Job {job_id!r} of map_index={map_index} has published the query of "
+                f"map_index={attempt.map_index}, so its rows would count twice. "
+                "If that is intended, set republish_on_clear=True"
+            )
+
+
+def _list_mapped_jobs(
+    client: Client, table: str, attempt: TaskAttempt
+) -> Iterator[tuple[int, str]]:
+    """Yield the map index and id of each stored job of the task and run of `attempt`.
+
+    An index has no job if it was refused or writes another table, so jobs are listed.
+    """
+    job_ids_by_digest: dict[str, list[str]] = {}
+    for job_id in client.list_job_ids(table, _format_job_id_prefix(attempt.task_key)):
+        if "." in job_id:
+            job_ids_by_digest.setdefault(job_id.split(".")[1], []).append(job_id)
+    # A truncated id contains its map index only in the digest.
+    for map_index in range(_MAP_INDEX_LIMIT):
+        if not job_ids_by_digest:
             return
+        digest = replace(attempt, map_index=map_index).format_job_id(0).split(".")[1]
+        for job_id in job_ids_by_digest.pop(digest, []):
+            yield map_index, job_id
 
 
 def _list_jobs(client: Client, table: str, attempt: TaskAttempt) -> list[str]:

@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.StoredObject;
@@ -122,6 +123,14 @@ public final class TableCatalog {
                 .sorted(Comparator.comparingLong(Version::version).reversed())
                 .toList(),
         executor);
+  }
+
+  /** Returns the ids that start with {@code jobIdPrefix} of all jobs opened before this call. */
+  public List<String> listJobIds(Location location, String jobIdPrefix) {
+    Table table = Table.at(environment, location);
+    environment.sleeper().sleep(table.getStore().getListingStaleness(table.getLayout().root()));
+    return new JobInspector(table)
+        .listJobIds().stream().filter(jobId -> jobId.startsWith(jobIdPrefix)).toList();
   }
 
   private Optional<Location> findLocation(List<String> namespace) {

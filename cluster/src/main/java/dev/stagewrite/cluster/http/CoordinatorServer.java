@@ -78,6 +78,13 @@ public final class CoordinatorServer implements AutoCloseable {
         CoordinatorClient.EXPLAIN_TIMEOUT,
         body -> coordinator.compareJob(RequestDecoder.decodeQuery(body)));
     addOperation(
+        "jobs",
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        body -> {
+          RequestDecoder.JobListRequest request = RequestDecoder.decodeJobListRequest(body);
+          return Map.of("jobIds", catalog.listJobIds(request.table(), request.jobIdPrefix()));
+        });
+    addOperation(
         "abort",
         FORWARDED_STORE_TIMEOUT,
         body -> coordinator.abortJob(RequestDecoder.decodeKey(body)));

@@ -31,6 +31,18 @@ final class RequestDecoder {
     }
   }
 
+  record JobListRequest(Location table, String jobIdPrefix) {
+    JobListRequest {
+      requireNonNull(table, "table is missing");
+      requireNonNull(jobIdPrefix, "jobIdPrefix is missing");
+    }
+  }
+
+  static JobListRequest decodeJobListRequest(byte[] body) {
+    JobListRequest request = convertTree(parseBody(body), JobListRequest.class);
+    return new JobListRequest(normalizeLocation(request.table().uri()), request.jobIdPrefix());
+  }
+
   static JobSubmission decodeSubmission(byte[] body) {
     ObjectNode tree = parseBody(body);
     if (tree.get("query") instanceof ObjectNode query) {

@@ -158,6 +158,11 @@ public final class JobInspector {
 
   /** Returns the stored state of each job by its id. A stale listing may omit recent jobs. */
   public Map<String, JobState> listStates() {
+    return JobStateMachine.findStates(table, listJobIds());
+  }
+
+  /** Returns the ids of the stored jobs, in order. A stale listing may omit recent jobs. */
+  public Set<String> listJobIds() {
     Set<String> jobIds = new TreeSet<>();
     table
         .getStore()
@@ -165,6 +170,6 @@ public final class JobInspector {
             table.getLayout().getStatesPrefix(),
             ObjectStore.Depth.CHILDREN,
             page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
-    return JobStateMachine.findStates(table, jobIds);
+    return jobIds;
   }
 }
