@@ -117,6 +117,9 @@ class CsvMisreadTest extends InputTestBase {
             "Total Express,x,120.50\nb,x,80.25\nc,x,99.10\nTotal,x,299.85",
             "a,lump sum,120.50\nb,x,80.25\nc,x,99.10\n,x,299.85",
             "a,x,100.50\nb,x,-200.25\nc,x,300.10\n,x,200.35",
+            "a,x,500.25\nb,x,120.50\nc,x,-120.50\n,x,500.25",
+            "Total,x,299.85\na,x,120.50\nb,x,80.25\nc,x,99.10\n,x,299.85",
+            "Previous total,x,41.10\na,x,120.50\nb,x,80.25\n,x,200.75",
             "Total,x,3\na,x,1\nb,x,2")) {
       String text = "k,note,v\n" + rows;
       assertInvalid(() -> readRows(text), "total of column 'v'", "t.totals=data");

@@ -74,26 +74,30 @@ final class CsvTotalDetector {
             .anyMatch(sum -> sum.approximatesAmount(amount))) {
       throw createException(row);
     }
+    int emptyCellCount = row.countEmptyCells();
+    boolean hasExtraEmptyCell = emptyCellCount > maximumEmptyCellCount;
+    trailingCandidate =
+        (isUnlabelledTotal(total, amount, hasExtraEmptyCell)
+                || isUnlabelledTotal(totalAfterFirst, amount, hasExtraEmptyCell))
+            ? new Candidate(row, amount)
+            : null;
     if (leadingCandidate != null) {
       totalAfterFirst = totalAfterFirst.addAmount(amount);
     } else if (isLabelled && total.addendCount() == 0) {
       leadingCandidate = new Candidate(row, amount);
     }
-    int emptyCellCount = row.countEmptyCells();
-    trailingCandidate =
-        isUnlabelledTotal(amount, emptyCellCount > maximumEmptyCellCount)
-            ? new Candidate(row, amount)
-            : null;
     maximumEmptyCellCount = Math.max(maximumEmptyCellCount, emptyCellCount);
     total = total.addAmount(amount);
     subtotal = isLabelled ? Sum.EMPTY : subtotal.addAmount(amount);
   }
 
-  private boolean isUnlabelledTotal(BigDecimal amount, boolean hasExtraEmptyCell) {
+  private static boolean isUnlabelledTotal(
+      Sum total, BigDecimal amount, boolean hasExtraEmptyCell) {
     // An amount that repeats the largest addend after others cancelled out, as in 5, -5, 5, 5, is
-    // data.
+    // data, unless its row has an extra empty cell.
     boolean isExactSum =
-        total.value().compareTo(amount) == 0 && amount.abs().compareTo(total.maximum()) != 0;
+        total.value().compareTo(amount) == 0
+            && (hasExtraEmptyCell || amount.abs().compareTo(total.maximum()) != 0);
     boolean isRoundedSum =
         total.value().scale() != 0
             && amount.abs().compareTo(total.maximum()) > 0
