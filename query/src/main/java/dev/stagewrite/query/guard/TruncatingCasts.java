@@ -43,26 +43,16 @@ public final class TruncatingCasts {
     }
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
-    IdentityHashMap<JsonNode, JsonNode> matches =
-        new BoundPlan(engine, sql, query, inputs)
-            .matchExpressions(query, TruncatingCasts::needsTruncation);
-    List<ObjectNode> nodes = TreeEditor.listNodes(query);
-    IdentityHashMap<JsonNode, JsonNode> boundCasts = new IdentityHashMap<>();
-    for (ObjectNode node : nodes) {
-      JsonNode own = matches.get(node);
-      JsonNode operand = node.path("child");
-      // In a lambda, an explicit cast has the location of its operand too.
-      JsonNode cast =
-          (own != null && isDistinctCast(own))
-              ? own
-              : hasType(operand, "OPERATOR_CAST") ? null : matches.get(operand);
-      if (cast != null && hasType(node, "OPERATOR_CAST")) {
-        boundCasts.put(node, cast);
-      }
+    if (new BoundPlan(engine, sql, query, inputs)
+        .findNodes(TruncatingCasts::needsTruncation)
+        .isEmpty()) {
+      return sql;
     }
+    IdentityHashMap<JsonNode, JsonNode> boundCasts = bindCasts(engine, query, inputs);
     if (boundCasts.isEmpty()) {
       return sql;
     }
+    List<ObjectNode> nodes = TreeEditor.listNodes(query);
     IdentityHashMap<JsonNode, JsonNode> unnamedItems = new IdentityHashMap<>();
     nodes.stream()
         .flatMap(node -> node.path("select_list").valueStream())
@@ -79,6 +69,62 @@ public final class TruncatingCasts {
       }
     }
     return trees.formatQuery(query) + "\n";
+  }
+
+  /**
+   * Maps each cast of {@code query} that needs truncation to its bound form. A bound cast can take
+   * the location of a reference to its alias, or of an enclosing expression that the binder
+   * removes. This binds a copy in which every operand is a call, so that no operand is bound to a
+   * cast.
+   */
+  private static IdentityHashMap<JsonNode, JsonNode> bindCasts(
+      Engine engine, ObjectNode query, Map<String, List<Column>> inputs) {
+    TreeEditor trees = new TreeEditor(engine);
+    ObjectNode copy = query.deepCopy();
+    copy.findValues("select_list").stream()
+        .flatMap(JsonNode::valueStream)
+        .filter(item -> EngineGuards.isNamedByText(item) && !listCasts(item).isEmpty())
+        .forEach(item -> ((ObjectNode) item).put("alias", trees.formatExpression(item)));
+    listCasts(copy)
+        .forEach(
+            cast ->
+                trees.replaceExpression(
+                    cast.withObject("/child"),
+                    "list_extract(list_value($1), 1)",
+                    cast.path("child")));
+    String probeSql = trees.formatQuery(copy);
+    ObjectNode probe = trees.parseQuery(probeSql);
+    BoundPlan plan = new BoundPlan(engine, probeSql, probe, inputs);
+    List<ObjectNode> casts = listCasts(query);
+    List<ObjectNode> probeCasts = listCasts(probe);
+    if (casts.size() != probeCasts.size()
+        || plan.findNodes(TruncatingCasts::needsTruncation).isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot determine the operand types of the query's casts of nanosecond values. Cast the nanosecond columns to TIMESTAMP, TIMESTAMPTZ or TIME wherever the query reads them");
+    }
+    IdentityHashMap<JsonNode, JsonNode> matches =
+        plan.matchExpressions(probe, TruncatingCasts::needsTruncation);
+    IdentityHashMap<JsonNode, JsonNode> boundCasts = new IdentityHashMap<>();
+    for (int index = 0; index < casts.size(); index++) {
+      JsonNode own = matches.get(probeCasts.get(index));
+      // In a lambda, an explicit cast has the location of its operand too.
+      JsonNode cast =
+          (own != null && isDistinctCast(own))
+              ? own
+              : matches.get(probeCasts.get(index).path("child"));
+      if (cast != null) {
+        boundCasts.put(casts.get(index), cast);
+      }
+    }
+    return boundCasts;
+  }
+
+  /** Returns the casts in {@code tree} whose operand is not a constant. */
+  private static List<ObjectNode> listCasts(JsonNode tree) {
+    return TreeEditor.listNodes(tree).stream()
+        .filter(node -> hasType(node, "OPERATOR_CAST"))
+        .filter(cast -> !hasType(cast.path("child"), "VALUE_CONSTANT"))
+        .toList();
   }
 
   private static boolean needsTruncation(JsonNode bound) {

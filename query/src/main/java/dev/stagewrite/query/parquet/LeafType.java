@@ -169,13 +169,23 @@ public record LeafType(
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
-      default ->
-          (isInstant(target) ? "make_timestamptz(" : "make_timestamp(")
-              + (legacyTimeZone == null
-                  ? micros
-                  : LegacyCalendar.formatMicros(micros, legacyTimeZone))
-              + ")";
+      default -> formatTimestamp(number, micros, isInstant(target) ? "timestamptz" : "timestamp");
     };
+  }
+
+  /** DuckDB stores an infinite nanosecond timestamp as {@code Long.MAX_VALUE} or its negation. */
+  private String formatTimestamp(String number, String micros, String typeName) {
+    String finite =
+        "make_%s(%s)"
+            .formatted(
+                typeName,
+                legacyTimeZone == null
+                    ? micros
+                    : LegacyCalendar.formatMicros(micros, legacyTimeZone));
+    return (timeScale == NANOS && !isNanosecondInt96())
+        ? "(CASE %1$s WHEN %2$s THEN 'infinity'::%3$s WHEN -%2$s THEN '-infinity'::%3$s ELSE %4$s END)"
+            .formatted(number, Long.MAX_VALUE, typeName, finite)
+        : finite;
   }
 
   private boolean isNanosecondInt96() {

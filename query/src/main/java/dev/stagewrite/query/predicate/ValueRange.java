@@ -104,9 +104,9 @@ public record ValueRange(
           case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL ->
               BigDecimal.valueOf(value, leaf.annotations().getScale());
           case DATE -> BigDecimal.valueOf(value * SECONDS_PER_DAY);
-          // Nanoseconds are truncated as the values are.
+          // Nanoseconds are truncated as the values are. An infinite timestamp is no bound.
           default ->
-              leaf.isTimestamp()
+              (leaf.isTimestamp() && Math.abs(value) != Long.MAX_VALUE)
                   ? BigDecimal.valueOf(value, leaf.timeScale()).setScale(6, RoundingMode.FLOOR)
                   : null;
         };

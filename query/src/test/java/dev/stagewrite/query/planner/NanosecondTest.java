@@ -140,6 +140,46 @@ class NanosecondTest extends QueryTestBase {
   }
 
   @Test
+  void convertsAnInstantOnceIfItsCastIsCastAgain() {
+    fixture.addInput("e", HOURS, 2);
+    for (String sql :
+        List.of(
+            "SELECT z::TIMESTAMP AS t, t::TIMESTAMP_S AS r FROM e",
+            "SELECT z::TIMESTAMP_S AS t, t::TIMESTAMP_S AS r FROM e",
+            "SELECT z::TIMESTAMP_MS::TIMESTAMP_MS AS r FROM e",
+            "SELECT z::DATE AS t, t::TIMESTAMP AS r FROM e WHERE t::VARCHAR = '2027-01-06'",
+            "SELECT [z]::TIMESTAMP[] AS t, (t::VARCHAR[])[1] AS r FROM e",
+            "SELECT list_transform([z], lambda a: a::TIMESTAMP_S)[1] AS r FROM e",
+            "SELECT list_transform([z], lambda a: coalesce(a::TIMESTAMP)::VARCHAR)[1] AS r FROM e")) {
+      // The condition keeps the column in nanoseconds.
+      assertResult(
+          createRequest(
+              "SELECT r::VARCHAR AS r FROM ("
+                  + sql.replace("FROM e", "FROM (FROM e WHERE id = 0 AND epoch_ns(z) % 10 = 1)")
+                  + ")"),
+          "SELECT '2027-01-06 00:00:00'");
+    }
+  }
+
+  @Test
+  void keepsInfinityOfTruncatedColumns() {
+    for (String type : List.of("TIMESTAMP", "TIMESTAMPTZ")) {
+      fixture.addInput(
+          type + "_input",
+          "SELECT unnest(['infinity', '-infinity', '2020-01-01'])::" + type + "_NS AS x",
+          1);
+      Map.of("= 'infinity'", 1, "= '-infinity'", 1, "> '9999-01-01'", 1, "> '1000-01-01'", 2)
+          .forEach(
+              (condition, expectedCount) ->
+                  assertResult(
+                      createRequest(
+                          "SELECT count(*) AS n FROM %1$s_input WHERE x::%1$s %2$s"
+                              .formatted(type, condition)),
+                      "SELECT " + expectedCount));
+    }
+  }
+
+  @Test
   void groupsByNanosecondPartitionColumn() {
     QueryRequest load =
         createRequest(
