@@ -7,3 +7,4 @@
 - **Fix:** qualifiers must agree where both references have them. The `unnest` refusal needs a plan in which an `unnest` reads a grouped or joined aggregate.
   The `LIMIT` refusal needs a `UNION` below the `LIMIT` or inside a CTE. Both remain broader than the defects.
 - **Test:** `GuardScopeTest.keepsCorrectRows`; `refusesDefect` shows that the defects are still refused.
+- **Also:** under `WITH RECURSIVE`, a CTE that is a plain `UNION` escaped the `LIMIT` refusal and gave extra rows. It now counts as a union (`refusesDefect`).

@@ -71,7 +71,17 @@ final class QueryGuards {
   }
 
   private static boolean hasUnion(JsonNode query) {
-    return listNodes(query).stream().anyMatch(node -> hasType(node, "SET_OPERATION_NODE"));
+    return listNodes(query).stream().anyMatch(QueryGuards::isUnion);
+  }
+
+  /**
+   * Under WITH RECURSIVE, the parser marks a union as recursive even if it does not read itself.
+   */
+  private static boolean isUnion(JsonNode node) {
+    return hasType(node, "SET_OPERATION_NODE")
+        || (hasType(node, "RECURSIVE_CTE_NODE")
+            && node.path("right").findValuesAsText("table_name").stream()
+                .noneMatch(node.path("cte_name").asText()::equalsIgnoreCase));
   }
 
   /** As a sort key, #n counts an unnested struct as one column, and n counts its fields. */

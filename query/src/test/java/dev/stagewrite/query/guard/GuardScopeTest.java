@@ -96,6 +96,7 @@ class GuardScopeTest {
           SELECT (SELECT unnest([count(*)]) FROM o WHERE o.id = c.id + 3) FROM c => beside an aggregate
           FROM c, LATERAL (SELECT unnest([sum(o.id), 1]) FROM o WHERE o.id > c.id) => beside an aggregate
           WITH RECURSIVE u AS (FROM (SELECT 1 AS k UNION ALL SELECT 2)), r(n) AS (SELECT 0 UNION ALL (SELECT n + k FROM r, u WHERE n < 3 LIMIT 1)) FROM r => put ORDER BY before
+          WITH RECURSIVE u AS (SELECT 1 AS k UNION ALL SELECT 2), r(n) AS (SELECT 0 UNION ALL (SELECT n + k FROM r, u WHERE n < 3 LIMIT 1)) FROM r => put ORDER BY before
           SELECT id IN (1, 2), true IN (id IN (SELECT 1)), id IN ((SELECT 1) UNION (SELECT 2)) FROM c => misreads
           SELECT id IN (1, 2), true IN (id IN ((SELECT 1))) FROM c => misreads
           """)
