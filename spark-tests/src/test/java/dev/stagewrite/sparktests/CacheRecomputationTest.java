@@ -103,6 +103,33 @@ final class CacheRecomputationTest {
   }
 
   @Test
+  void addsTheDiskToAnRddWithoutRepeatingTheQuery(@TempDir Path directory) {
+    String marker = directory.resolve("evicted").toString();
+    int[] baseId = new int[1];
+    JavaRDD<Row> base =
+        spark
+            .range(0, 2000, 1, 2)
+            .javaRDD()
+            .map(
+                id -> {
+                  // The second partition evicts the first one.
+                  if (id == 1000 && claimMarker(marker)) {
+                    removePartition(baseId[0]);
+                  }
+                  return drawRow(id);
+                })
+            .cache();
+    baseId[0] = base.id();
+    // A query with observe has only one execution.
+    assertPublished(
+        toDataFrame(base)
+            .where("flag")
+            .union(toDataFrame(base).where("NOT flag"))
+            .observe("metrics", functions.count("*")));
+    assertThat(base.getStorageLevel().useDisk()).isTrue();
+  }
+
+  @Test
   void keepsDerivedRddsWithoutALoss() {
     JavaRDD<Row> base = createFlaggedRows();
     JavaRDD<Row> redrawn =
@@ -111,6 +138,40 @@ final class CacheRecomputationTest {
     List<String> expected = collectSortedJson(rows);
     assertPublished(rows);
     assertThat(collectSortedJson(readTable(spark, table))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsACacheThatWasFilledAfterItsRdd(
+      boolean isPlannedEarly, @TempDir Path dimension, @TempDir Path facts) {
+    Dataset<Row> base = toDataFrame(createFlaggedRows());
+    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
+    Dataset<Row> keyed =
+        base.withColumn(
+                "key", functions.udf(drawKey, DataTypes.LongType).asNondeterministic().apply())
+            .cache();
+    if (isPlannedEarly) {
+      keyed.javaRDD();
+    }
+    assertPublished(base.join(spark.range(2000), "id"));
+    createWriter(keyed, "overwrite").save(dimension.toString());
+    createWriter(keyed.join(spark.range(2000), "id"), "overwrite").save(facts.toString());
+    assertThat(readTable(spark, facts).except(readTable(spark, dimension)).count()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsACacheThatWasFilledFromAnOutdatedRdd(boolean isShuffled) {
+    JavaRDD<Row> base = createFlaggedRows();
+    JavaRDD<Row> half = base.filter(row -> row.getBoolean(1));
+    JavaRDD<Row> outdated = isShuffled ? half.repartition(2) : half.cache();
+    Dataset<Row> flagged = toDataFrame(outdated).cache();
+    Dataset<Row> others = toDataFrame(base).where("NOT flag");
+    outdated.count();
+    removePartition(base.id());
+    assertPublished(others.union(toDataFrame(base).where("flag")));
+    flagged.count();
+    assertPublished(flagged.union(others));
   }
 
   private static JavaRDD<Row> createFlaggedRows() {

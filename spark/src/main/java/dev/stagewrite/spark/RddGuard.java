@@ -11,12 +11,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
+import org.apache.spark.Dependency;
 import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
+import org.apache.spark.sql.execution.exchange.Exchange;
 import org.apache.spark.status.AppStatusStore;
 import org.apache.spark.status.api.v1.ExecutorSummary;
 import org.apache.spark.status.api.v1.StageData;
@@ -48,16 +54,41 @@ final class RddGuard {
     // What existed at the last loss, and has not been discarded since.
     private final Set<Integer> rddIds = new HashSet<>();
     private final Set<Object> shuffleIds = new HashSet<>();
+    private final Set<String> rddNames = new HashSet<>();
     private long lastAccumulatorId = -1;
+    private int lastRddId = -1;
+
+    /** The RDDs whose blocks or input shuffles were discarded. */
+    private final Set<Integer> discardedRddIds = new HashSet<>();
 
     void recordLoss(SparkContext context) {
       for (RDD<?> rdd : asJava(context.getPersistentRDDs()).values()) {
+        rddNames.add(rdd.name());
         if (!CacheLocations.readLocations(rdd).replicaSets().isEmpty()) {
           rddIds.add(rdd.id());
         }
       }
       shuffleIds.addAll(asJava(getTracker().shuffleStatuses()).keySet());
       lastAccumulatorId = AccumulatorContext.newId();
+      lastRddId = context.newRddId();
+    }
+
+    /** Returns false if all rows of {@code cache} were computed after the last loss. */
+    boolean canPredateLoss(CachedRDDBuilder cache) {
+      // An unfilled cache may hold shuffles, and cachedColumnBuffers() would start to compute it.
+      if (cache.rowCountStats().isZero() && !cache.isCachedColumnBuffersLoaded()) {
+        return rddNames.contains(cache.cachedName());
+      }
+      int bufferRddId = cache.cachedColumnBuffers().id();
+      return rddIds.contains(bufferRddId)
+          || (bufferRddId < lastRddId && hasIntermediateResults(cache.cachedPlan()));
+    }
+
+    private static boolean hasIntermediateResults(SparkPlan plan) {
+      return plan instanceof AdaptiveSparkPlanExec
+          || plan instanceof Exchange
+          || plan.subqueries().nonEmpty()
+          || asJava(plan.children()).stream().anyMatch(Losses::hasIntermediateResults);
     }
   }
 
@@ -77,11 +108,17 @@ final class RddGuard {
             || !initial.isComplete()) {
           losses.recordLoss(context);
         }
-        losses.removalCount = removalCount;
         locations.add(initial);
+        rdd.count();
+        if (!CacheLocations.readLocations(rdd).isComplete() && addDiskToStorageLevel(rdd)) {
+          removalCount = SchedulerHistory.loadHistory(context).getRemovalCount(rdd.id());
+          losses.recordLoss(context);
+          rdd.count();
+        }
+        losses.removalCount = removalCount;
         removalCountByRdd.put(rdd, removalCount);
-        fillRdd(rdd);
-        discardDescendants(session, query, rdd, graph.findDescendants(rdd), losses);
+        checkFilled(rdd);
+        discardDescendants(session, query, rdd, graph, losses);
       }
     }
     LogicalPlan plan = QueryWriter.planQuery(session, query).withCachedData();
@@ -115,8 +152,7 @@ final class RddGuard {
     return usedIds;
   }
 
-  private void fillRdd(RDD<?> rdd) {
-    rdd.count();
+  private void checkFilled(RDD<?> rdd) {
     CacheLocations filled = CacheLocations.readLocations(rdd);
     locations.add(filled);
     // Each reader would compute the missing partitions itself.
@@ -126,11 +162,17 @@ final class RddGuard {
   }
 
   private void discardDescendants(
-      SparkSession session,
-      LogicalPlan query,
-      RDD<?> ancestor,
-      RddGraph.Descendants descendants,
-      Losses losses) {
+      SparkSession session, LogicalPlan query, RDD<?> ancestor, RddGraph graph, Losses losses) {
+    RddGraph.Descendants descendants = graph.findDescendants(ancestor);
+    for (RDD<?> rdd : descendants.rdds()) {
+      for (Dependency<?> dependency : asJava(rdd.dependencies())) {
+        if (dependency instanceof ShuffleDependency<?, ?, ?> shuffle
+            && descendants.shuffleIds().contains(shuffle.shuffleId())
+            && losses.shuffleIds.contains(shuffle.shuffleId())) {
+          losses.discardedRddIds.add(rdd.id());
+        }
+      }
+    }
     for (RDD<?> rdd : descendants.rdds()) {
       // The blocks of a checkpoint are its only copy.
       if (!rdd.equals(ancestor)
@@ -138,6 +180,7 @@ final class RddGuard {
           && !rdd.isCheckpointed()
           && losses.rddIds.remove(rdd.id())) {
         SparkEnv.get().blockManager().master().removeRdd(rdd.id(), /* blocking= */ true);
+        losses.discardedRddIds.add(rdd.id());
       }
     }
     MapOutputTrackerMaster tracker = getTracker();
@@ -148,13 +191,22 @@ final class RddGuard {
         tracker.incrementEpoch();
       }
     }
+    // A cache that was filled after the loss is outdated only if its input was.
+    Set<RDD<?>> outdatedRdds =
+        descendants.rdds().stream()
+            .filter(rdd -> losses.discardedRddIds.contains(rdd.id()))
+            .flatMap(rdd -> graph.findDescendants(rdd).rdds().stream())
+            .collect(Collectors.toSet());
     CacheGuard.clearCaches(
         session,
         query,
         cache ->
             cache.rowCountStats().id() < losses.lastAccumulatorId
                 && PlanNodes.listScannedRdds(cache.logicalPlan())
-                    .anyMatch(descendants.rdds()::contains));
+                    .anyMatch(descendants.rdds()::contains)
+                && (losses.canPredateLoss(cache)
+                    || PlanNodes.listScannedRdds(cache.logicalPlan())
+                        .anyMatch(outdatedRdds::contains)));
   }
 
   private static MapOutputTrackerMaster getTracker() {
@@ -175,8 +227,15 @@ final class RddGuard {
 
   /** Lets the next execution keep {@code rdd} on disk, where it is not evicted. */
   private static void refuseExecution(RDD<?> rdd) {
+    addDiskToStorageLevel(rdd);
+    throw new InconsistentInputException("the cached RDD " + rdd.id());
+  }
+
+  /** Returns true if it changed the storage level, which removes the blocks of {@code rdd}. */
+  private static boolean addDiskToStorageLevel(RDD<?> rdd) {
     StorageLevel level = rdd.getStorageLevel();
-    if (level.isValid() && !level.useDisk()) {
+    boolean isMemoryOnly = level.isValid() && !level.useDisk();
+    if (isMemoryOnly) {
       LOGGER.warn(
           "rdd={} does not fit in memory; its storage level now includes the disk", rdd.id());
       rdd.unpersist(/* blocking= */ true);
@@ -188,6 +247,6 @@ final class RddGuard {
               level.deserialized(),
               level.replication()));
     }
-    throw new InconsistentInputException("the cached RDD " + rdd.id());
+    return isMemoryOnly;
   }
 }
