@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
@@ -51,6 +52,7 @@ final class ReusedJobIdTest {
         "SELECT id, current_timestamp() AS time, rand() AS x, uuid() AS key, randstr(3) AS text, uniform(0, 9) AS y, shuffle(array(id)) AS ids FROM (SELECT id FROM range(4)) TABLESAMPLE (99 PERCENT) WHERE id = #",
         "SELECT * FROM VALUES (#, 'a', 1.5, array(1), now()) AS t(id, text, amount, ids, time)",
         "WITH a AS (SELECT id FROM range(4)) SELECT transform(array(id), x -> x + 1) AS ids, rank() OVER (ORDER BY id) AS rank FROM a WHERE EXISTS (SELECT 1 FROM a AS b WHERE b.id = a.id + #)",
+        "SELECT nullif(id, 3) AS id FROM range(4) WHERE id + 1 BETWEEN # AND 9",
         "SELECT sum(id) AS total, max(DATE '2027-01-0#') AS day FROM range(4) GROUP BY ROLLUP (id % 2)"
       })
   void comparesLiteralsButNotClocksOrSeeds(String sql) {
@@ -99,6 +101,22 @@ final class ReusedJobIdTest {
     Stream.of("a1", "b1", "a2", "b2").forEach(this::writeInput);
     assertOnlyRetryIsSkipped(
         day -> spark.read().parquet(directory + "/a" + day, directory + "/b" + day));
+  }
+
+  @Test
+  void resolvesARelativePathInTheWorkingDirectory() throws IOException {
+    Stream.of("1/input", "2/input").forEach(this::writeInput);
+    FileSystem fileSystem = FileSystem.getLocal(spark.sparkContext().hadoopConfiguration());
+    org.apache.hadoop.fs.Path workingDirectory = fileSystem.getWorkingDirectory();
+    try {
+      assertOnlyRetryIsSkipped(
+          day -> {
+            fileSystem.setWorkingDirectory(new org.apache.hadoop.fs.Path(directory + "/" + day));
+            return spark.read().parquet("input");
+          });
+    } finally {
+      fileSystem.setWorkingDirectory(workingDirectory);
+    }
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -9,12 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.NondeterministicUnaryRDG;
@@ -80,7 +84,7 @@ final class QueryDigest {
       addId(variable.exprId());
     } else if (value instanceof LambdaVariable variable) {
       addId("variable " + variable.id());
-    } else if (value instanceof ExprId) {
+    } else if (value instanceof ExprId || value instanceof CommonExpressionId) {
       addId(value);
     } else if (value instanceof NondeterministicUnaryRDG) {
       digest.addClass(value.getClass().getName());
@@ -187,7 +191,10 @@ final class QueryDigest {
       digest.addText(scan.catalogTable().get().qualifiedName());
     } else if (scan.relation() instanceof HadoopFsRelation files) {
       digest.addClass(files.fileFormat().getClass().getName());
-      addOptions(asJava(files.options()));
+      Map<String, String> options = new HashMap<>(asJava(files.options()));
+      options.replaceAll(
+          (name, value) -> name.equalsIgnoreCase("path") ? qualifyPath(files, value) : value);
+      addOptions(options);
       // Spark keeps a single path as it was given, but only the matches of several globs.
       if (!files.options().contains("path")) {
         addValue(
@@ -200,6 +207,19 @@ final class QueryDigest {
       }
     } else {
       addValue(scan.relation());
+    }
+  }
+
+  /** Resolves {@code text} in the default file system and its working directory, as Spark does. */
+  private static String qualifyPath(HadoopFsRelation files, String text) {
+    Path path = new Path(text);
+    try {
+      return path.getFileSystem(
+              files.sparkSession().sessionState().newHadoopConfWithOptions(files.options()))
+          .makeQualified(path)
+          .toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
