@@ -211,7 +211,11 @@ public final class Replica implements AutoCloseable {
 
   private void superviseMember(RaftMember current, StatusPoller poller, ElectionTrigger trigger)
       throws IOException {
-    SpaceReclaimer reclaimer = new SpaceReclaimer(environment.directory(), otherMembers.size());
+    SpaceReclaimer reclaimer =
+        new SpaceReclaimer(
+            environment.directory(),
+            otherMembers.size(),
+            environment.settings().retainedEntryCount());
     while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
       current.checkStorage();
       ReplicaStatus own = current.getStatus();

@@ -16,11 +16,13 @@ final class SpaceReclaimer {
 
   private final DataDirectory directory;
   private final int peerCount;
+  private final long retainedEntryCount;
   private long pollCount;
 
-  SpaceReclaimer(DataDirectory directory, int peerCount) {
+  SpaceReclaimer(DataDirectory directory, int peerCount, long retainedEntryCount) {
     this.directory = directory;
     this.peerCount = peerCount;
+    this.retainedEntryCount = retainedEntryCount;
   }
 
   /** Is called at every poll, with the statuses of the members that respond. */
@@ -37,8 +39,23 @@ final class SpaceReclaimer {
       member.purgeLog(
           peers.stream().mapToLong(ReplicaStatus::lastEntryIndex).min().orElse(Long.MAX_VALUE) - 1);
     }
-    if (limitBytes > 0 && member.getLastApplied().getIndex() > member.getSnapshotIndex()) {
+    long appliedIndex = member.getLastApplied().getIndex();
+    if (limitBytes > 0
+        && appliedIndex > member.getSnapshotIndex()
+        && canTakeSnapshot(appliedIndex, peers, peerCount, retainedEntryCount)) {
       member.compactLog(0);
     }
+  }
+
+  /**
+   * Returns whether every peer can catch up from the log after a snapshot at {@code appliedIndex},
+   * of which Ratis keeps only {@code retainedEntryCount} entries. Half of them are a margin for the
+   * entries that are applied before the snapshot starts.
+   */
+  static boolean canTakeSnapshot(
+      long appliedIndex, Collection<ReplicaStatus> peers, int peerCount, long retainedEntryCount) {
+    return peers.size() == peerCount
+        && peers.stream()
+            .allMatch(peer -> appliedIndex - peer.lastEntryIndex() <= retainedEntryCount / 2);
   }
 }
