@@ -11,6 +11,7 @@ import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
+import dev.stagewrite.store.state.SessionRecord;
 import dev.stagewrite.store.state.StoredValue;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -77,7 +78,16 @@ final class GroupClient {
         localGroup == null ? 1 + (topology.getNodeCount() - 1) / GROUPS_PER_PROBE_INTERVAL : 1;
     probeIntervalIndex = groupIndex;
     leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
-    session = new WriterSession(nodeIndex, leader);
+    session =
+        new WriterSession(
+            nodeIndex,
+            (batch, options, attemptListener) ->
+                leader.callLeader(
+                    PeerOperation.WRITE_KEYS,
+                    batch,
+                    options,
+                    SessionRecord.class,
+                    attemptListener));
     reads =
         new Batcher<>(
             context,

@@ -62,6 +62,16 @@ final class LeaderCaller {
 
   <T> Future<T> callLeader(
       PeerOperation operation, Object request, Set<CallOption> options, Class<T> responseType) {
+    return callLeader(operation, request, options, responseType, () -> {});
+  }
+
+  /** Runs {@code attemptListener} each time that {@code request} is sent to a member. */
+  <T> Future<T> callLeader(
+      PeerOperation operation,
+      Object request,
+      Set<CallOption> options,
+      Class<T> responseType,
+      Runnable attemptListener) {
     Buffer content = Codec.encodeBuffer(request);
     long startNanos = System.nanoTime();
     boolean isRelayRecent = usesRelay && startNanos - relayStartedAtNanos < RELAY_DURATION_NANOS;
@@ -70,6 +80,7 @@ final class LeaderCaller {
         .callRepeatedly(
             outage ? OUTAGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS,
             member -> {
+              attemptListener.run();
               boolean allowsRelay =
                   member != nodeIndex
                       && (isRelayRecent || System.nanoTime() - startNanos >= relayDelayNanos);

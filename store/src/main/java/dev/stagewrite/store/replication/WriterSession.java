@@ -3,7 +3,6 @@ package dev.stagewrite.store.replication;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Outcome;
 import dev.stagewrite.store.peer.CallOption;
-import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
 import dev.stagewrite.store.state.MutationBatch;
@@ -13,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +20,24 @@ import org.jspecify.annotations.Nullable;
  * bodies, so that replicas can tell an abandoned body from one whose commit is still to come.
  */
 final class WriterSession {
+  /** Delivers a batch to the group's leader, and runs {@code attemptListener} for each attempt. */
+  interface BatchSender {
+    Future<SessionRecord> sendBatch(
+        MutationBatch batch, Set<CallOption> options, Runnable attemptListener);
+  }
+
   private static final SecureRandom NONCES = new SecureRandom();
   private final int nodeIndex;
-  private final LeaderCaller leader;
+  private final BatchSender sender;
   private final TreeSet<Long> openBodyNumbers = new TreeSet<>();
   private long nextBodyNumber;
   private long nonce = NONCES.nextLong();
   private long sequence;
   private volatile @Nullable SessionRecord acknowledged;
 
-  WriterSession(int nodeIndex, LeaderCaller leader) {
+  WriterSession(int nodeIndex, BatchSender sender) {
     this.nodeIndex = nodeIndex;
-    this.leader = leader;
+    this.sender = sender;
   }
 
   /**
@@ -58,8 +64,44 @@ final class WriterSession {
   }
 
   private Future<List<Outcome>> sendBatch(MutationBatch batch, Set<CallOption> options) {
-    return leader
-        .callLeader(PeerOperation.WRITE_KEYS, batch, options, SessionRecord.class)
+    AtomicInteger attemptCount = new AtomicInteger();
+    return sendAttempts(batch, options, attemptCount::incrementAndGet)
+        .recover(
+            failure ->
+                Failures.isDiskFull(failure) && attemptCount.get() > 1
+                    ? resolveRefusal(batch, failure)
+                    : Future.failedFuture(failure));
+  }
+
+  /**
+   * Determines the outcome of {@code batch} after one of several attempts got a 507. An empty batch
+   * with the same sequence number either returns the outcomes of an attempt that was applied, or
+   * consumes that number, so that no attempt can be applied later.
+   */
+  private Future<List<Outcome>> resolveRefusal(MutationBatch batch, Throwable refusal) {
+    MutationBatch emptyBatch =
+        new MutationBatch(
+            nodeIndex,
+            batch.nonce(),
+            batch.epoch(),
+            batch.sequence(),
+            batch.bodyWatermark(),
+            List.of());
+    return sendAttempts(emptyBatch, Set.of(CallOption.USE_RESERVE), () -> {})
+        .compose(
+            outcomes ->
+                outcomes.isEmpty()
+                    ? Future.failedFuture(refusal)
+                    : Future.succeededFuture(outcomes),
+            failure ->
+                Future.failedFuture(
+                    Failures.createUnavailable(String.valueOf(failure.getMessage()))));
+  }
+
+  private Future<List<Outcome>> sendAttempts(
+      MutationBatch batch, Set<CallOption> options, Runnable attemptListener) {
+    return sender
+        .sendBatch(batch, options, attemptListener)
         .map(
             session -> {
               if (session.nonce() != batch.nonce() || session.sequence() != batch.sequence()) {
