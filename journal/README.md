@@ -138,12 +138,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 | Entry | Bug |
 |---|---|
+| [abort-after-rename-and-back](bug-abort-after-rename-and-back.md) | `job abort` aborted a job that had committed under another name of its table |
+| [abort-before-catalog-table](bug-abort-before-catalog-table.md) | A job that was aborted before its catalog table existed had no readable outcome |
 | [abort-while-planning](bug-abort-while-planning.md) | `job abort` missed a job that was being planned |
 | [accept-pointer-aborts-published-job](bug-accept-pointer-aborts-published-job.md) | An interrupted repair left a published job aborted |
 | [accept-pointer-record-gap](bug-accept-pointer-record-gap.md) | repair --accept-pointer left a gap in the pointer records |
 | [accept-pointer-reuses-version](bug-accept-pointer-reuses-version.md) | repair --accept-pointer reused a version number |
 | [airflow-clear-after-drop](bug-airflow-clear-after-drop.md) | A cleared append succeeded after its table was dropped |
+| [airflow-map-index-gap](bug-airflow-map-index-gap.md) | A mapped append doubled a file whose index fell by two |
 | [airflow-mapped-append](bug-airflow-mapped-append.md) | A cleared, mapped append omitted one file and doubled another |
+| [airflow-moved-tag](bug-airflow-moved-tag.md) | A cleared task published the earlier snapshot of a moved tag |
+| [airflow-open-job-of-other-index](bug-airflow-open-job-of-other-index.md) | A mapped append was refused because of an unpublished job |
 | [airflow-self-read](bug-airflow-self-read.md) | A cleared task applied an update of its own table twice |
 | [airflow-unnoticed-clear](bug-airflow-unnoticed-clear.md) | A cleared Airflow task published the inputs from before the clear |
 | [allowed-locations-refuse-prefix](bug-allowed-locations-refuse-prefix.md) | `STAGEWRITE_ALLOWED_LOCATIONS` refused allowed prefixes |
@@ -159,8 +164,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [concurrent-cluster-start](bug-concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
 | [condition-columns](bug-condition-columns.md) | A condition read a column as NULL |
 | [converted-timestamps](bug-converted-timestamps.md) | Timestamps without a logical type lost their zone |
+| [copied-check-not-repeated](bug-copied-check-not-repeated.md) | A check of a copied table did not run again after a rival's commit |
 | [copy-adopts-foreign-manifests](bug-copy-adopts-foreign-manifests.md) | copy kept manifests that named the source's files |
 | [copy-buffer-size](bug-copy-buffer-size.md) | copy ran out of memory in a small heap |
+| [copy-expired-state-before-pointer](bug-copy-expired-state-before-pointer.md) | A killed copy made its target claim an expired job |
 | [copy-follows-recreated-source](bug-copy-follows-recreated-source.md) | copy replaced a backup by an unrelated table |
 | [copy-races-cleanup](bug-copy-races-cleanup.md) | gc on the target deleted files that copy had just written |
 | [copy-skips-missing-files](bug-copy-skips-missing-files.md) | copy reported a backup that lacked files as complete |
@@ -175,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [csv-total-after-labelled-row](bug-csv-total-after-labelled-row.md) | A first row with a word like "Total" hid the real total |
 | [csv-total-numeric-null](bug-csv-total-numeric-null.md) | A numeric NULL marker hid a total |
 | [csv-total-with-refund](bug-csv-total-with-refund.md) | A refund hid an unlabelled total |
+| [csv-unlabelled-totals](bug-csv-unlabelled-totals.md) | Two kinds of unlabelled total were data |
 | [cte-computed-twice](bug-cte-computed-twice.md) | A CTE with several references was computed for each |
 | [decimal-sum-scale](bug-decimal-sum-scale.md) | A decimal sum lost its scale in a local query |
 | [deduplication-null-key](bug-deduplication-null-key.md) | Deduplication kept the row whose sort key is NULL |
@@ -186,17 +194,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [describe-large-table](bug-describe-large-table.md) | DESCRIBE was refused on a large table |
 | [directory-values](bug-directory-values.md) | Directories and empty files changed values and types |
 | [drop-of-copy-follows-link](bug-drop-of-copy-follows-link.md) | drop of a copied table deleted the original's data files |
+| [drop-of-unfinished-backup-follows-link](bug-drop-of-unfinished-backup-follows-link.md) | `drop` of an unfinished backup deleted the live table's files |
 | [drop-removes-parent](bug-drop-removes-parent.md) | drop removed the directory above a local table |
 | [dropped-partition-source](bug-dropped-partition-source.md) | A correction restored deleted rows |
 | [duration-unit-case](bug-duration-unit-case.md) | --older-than 1M meant one minute |
 | [empty-plan-json](bug-empty-plan-json.md) | An empty serialized plan counted as success |
 | [expire-after-drop](bug-expire-after-drop.md) | An expiry that outlasted a drop marked a new job as committed |
+| [expire-refuses-doubled-job](bug-expire-refuses-doubled-job.md) | `expire` refused a table in which one job id was published twice |
 | [expiry-before-publication](bug-expiry-before-publication.md) | expire counted from before a version was superseded |
 | [file-restored-from-copy](bug-file-restored-from-copy.md) | verify accepted a manifest list that was taken from a copy |
 | [first-loads-conflict](bug-first-loads-conflict.md) | Loads of different days conflicted on a new table |
 | [followers-fill-reserve](bug-followers-fill-reserve.md) | A leader filled the disks of both followers |
+| [former-name-hides-input](bug-former-name-hides-input.md) | A copied table's former name hid an input from a job's check |
 | [fractional-limit](bug-fractional-limit.md) | A local query truncated LIMIT 10.6 |
+| [guard-in-lists-quadratic](bug-guard-in-lists-quadratic.md) | Planning took quadratic time in the number of IN lists |
+| [guard-json-as-text](bug-guard-json-as-text.md) | A guard took JSON for text |
 | [guard-other-forms](bug-guard-other-forms.md) | Four guards missed other forms of their defects |
+| [guard-refusals-too-broad](bug-guard-refusals-too-broad.md) | Guards refused correct queries |
+| [guard-repeated-key](bug-guard-repeated-key.md) | A guard rewrote a grouping key, but not its repetition |
 | [guard-repeats-random](bug-guard-repeats-random.md) | A guard evaluated random() several times for one row |
 | [head-404](bug-head-404.md) | A gateway's 404 made repair drop an intact version |
 | [hidden-snapshots](bug-hidden-snapshots.md) | `gc` deleted the files of a snapshot that its catalog hides |
@@ -214,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [multipart-checksums](bug-multipart-checksums.md) | A multipart completion ignored checksums |
 | [name-mapping](bug-name-mapping.md) | A new column was missing from a table's name mapping |
 | [nan-partition](bug-nan-partition.md) | A partition overwrite kept the rows of a NaN with the other sign |
+| [nanosecond-cast-of-alias](bug-nanosecond-cast-of-alias.md) | A cast of an aliased cast converted an instant twice |
 | [nanosecond-casts-round](bug-nanosecond-casts-round.md) | Casts of nanosecond times and nested values rounded up |
 | [nanosecond-instant-cast](bug-nanosecond-instant-cast.md) | A cast of a nanosecond instant ignored the time zone |
 | [nanosecond-instant-local-date](bug-nanosecond-instant-local-date.md) | A nanosecond instant was compared with a date in UTC |
@@ -246,6 +262,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [restart-ignored](bug-restart-ignored.md) | `--restart` was ignored during planning or a check |
 | [restored-intent](bug-restored-intent.md) | A restored intent published a version without its files |
 | [restored-open-job](bug-restored-open-job.md) | A restored open job mixed two computations of a stage |
+| [retyped-column-name-mapping](bug-retyped-column-name-mapping.md) | A retyped column read NULL in the imported files of earlier versions |
 | [reverted-schema-change](bug-reverted-schema-change.md) | A commit reverted another engine's schema change |
 | [rewrite-copies-damage](bug-rewrite-copies-damage.md) | A rewrite gave damaged data a valid checksum |
 | [rewrite-sort-order](bug-rewrite-sort-order.md) | Rewritten files ignored a nested or new sort order |
@@ -256,12 +273,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [single-node-log-damage](bug-single-node-log-damage.md) | A single node took log damage for a torn append |
 | [single-node-log-end](bug-single-node-log-end.md) | A single node started on a log that had lost its end |
 | [spark-dynamic-retry](bug-spark-dynamic-retry.md) | The retry of a committed dynamic overwrite failed in Spark |
+| [spark-intact-cache](bug-spark-intact-cache.md) | A Spark write discarded an intact cache |
+| [spark-large-cached-rdds](bug-spark-large-cached-rdds.md) | Spark refused a join of cached RDDs that did not fit in memory |
 | [spark-nanosecond-column](bug-spark-nanosecond-column.md) | A Spark append stored microseconds in a nanosecond column |
 | [spark-nested-cache](bug-spark-nested-cache.md) | Spark mixed two computations of a nested cached DataFrame |
 | [spark-nested-rdd](bug-spark-nested-rdd.md) | Spark mixed two computations of a persisted RDD |
+| [spark-relative-path](bug-spark-relative-path.md) | Spark skipped a write whose relative path named another directory |
 | [spark-reused-job-id](bug-spark-reused-job-id.md) | Spark skipped another query under a committed job id |
 | [spark-self-read-through-link](bug-spark-self-read-through-link.md) | Spark missed a scan of its own table behind a symbolic link |
 | [spark-spill-order](bug-spark-spill-order.md) | A Spark task wrote unsorted files after a spill |
+| [spark-stream-replay](bug-spark-stream-replay.md) | Spark refused the retry of a query with BETWEEN or nullif |
 | [spark-zombie-map-task](bug-spark-zombie-map-task.md) | A zombie map task changed a shuffle under a Spark write |
 | [spec-id-taken-by-rival](bug-spec-id-taken-by-rival.md) | A job's manifests stated a rival's spec id |
 | [stale-registry](bug-stale-registry.md) | A successor committed a job that had failed |
@@ -278,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [table-token-and-restrictions](bug-table-token-and-restrictions.md) | A catalog table's token and read restrictions were ignored |
 | [tables-around-a-prefix](bug-tables-around-a-prefix.md) | A prefix read the dead files of a table |
 | [time-zone-minutes](bug-time-zone-minutes.md) | The time zone UTC+05:30 lost its minutes |
+| [truncated-infinity](bug-truncated-infinity.md) | An infinite nanosecond timestamp became finite |
 | [truncated-nanoseconds](bug-truncated-nanoseconds.md) | Nanoseconds were truncated before the query |
 | [truncated-output](bug-truncated-output.md) | A command exited 0 with part of its output |
 | [undecodable-file-names](bug-undecodable-file-names.md) | Local files with undecodable names were skipped |
