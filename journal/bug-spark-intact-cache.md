@@ -7,8 +7,11 @@ with random keys again, so a fact table and its dimension table had no key in co
 derived cache that had been declared by then, even one that was filled afterwards.
 
 **Fix.** It clears a cache only if that held blocks or shuffles at the loss, or scans an RDD whose blocks or shuffle were discarded.
+If such a cache is complete and has a nondeterministic expression, the write is refused and the cache is kept.
 
-**Open.** A partly computed RDD, as after `show()`, still looks like a loss. After a real loss, a complete derived cache is still
-computed again, because the query would otherwise mix two computations.
+**Cost.** That refusal also occurs if the RDD is deterministic, which Spark cannot tell.
 
-**Test.** `CacheRecomputationTest.keepsACacheThatWasFilledAfterItsRdd`.
+**Open.** A partly computed RDD, as after `show()`, still looks like a loss. After a loss, a derived persisted RDD, or a cache whose
+random function is not marked as nondeterministic, is still computed again, because the query could otherwise mix two computations.
+
+**Test.** `CacheRecomputationTest`: `keepsACacheThatWasFilledAfterItsRdd` and `refusesToDiscardACompleteNondeterministicCache`.

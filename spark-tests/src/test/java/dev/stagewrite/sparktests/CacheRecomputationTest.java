@@ -7,6 +7,7 @@ import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Collections;
@@ -127,6 +128,25 @@ final class CacheRecomputationTest {
             .union(toDataFrame(base).where("NOT flag"))
             .observe("metrics", functions.count("*")));
     assertThat(base.getStorageLevel().useDisk()).isTrue();
+  }
+
+  @Test
+  void refusesToDiscardACompleteNondeterministicCache() {
+    JavaRDD<Row> base = createFlaggedRows();
+    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
+    Dataset<Row> keyed =
+        toDataFrame(base)
+            .withColumn(
+                "key", functions.udf(drawKey, DataTypes.LongType).asNondeterministic().apply())
+            .cache();
+    List<String> expected = collectSortedJson(keyed);
+    removePartition(base.id());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> assertPublished(keyed.join(spark.range(2000), "id")))
+          .hasMessageContaining("unpersist()");
+    }
+    assertThat(collectSortedJson(keyed)).isEqualTo(expected);
+    assertPublished(keyed.unpersist().cache().join(spark.range(2000), "id"));
   }
 
   @Test

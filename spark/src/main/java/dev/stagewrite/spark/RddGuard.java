@@ -2,6 +2,8 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -200,13 +202,35 @@ final class RddGuard {
     CacheGuard.clearCaches(
         session,
         query,
-        cache ->
-            cache.rowCountStats().id() < losses.lastAccumulatorId
-                && PlanNodes.listScannedRdds(cache.logicalPlan())
-                    .anyMatch(descendants.rdds()::contains)
-                && (losses.canPredateLoss(cache)
-                    || PlanNodes.listScannedRdds(cache.logicalPlan())
-                        .anyMatch(outdatedRdds::contains)));
+        cache -> {
+          boolean isOutdated =
+              cache.rowCountStats().id() < losses.lastAccumulatorId
+                  && PlanNodes.listScannedRdds(cache.logicalPlan())
+                      .anyMatch(descendants.rdds()::contains)
+                  && (losses.canPredateLoss(cache)
+                      || PlanNodes.listScannedRdds(cache.logicalPlan())
+                          .anyMatch(outdatedRdds::contains));
+          if (isOutdated) {
+            checkDiscardable(cache, ancestor);
+          }
+          return isOutdated;
+        });
+  }
+
+  /** Throws if {@code cache} is complete and nondeterministic: other tables may hold its values. */
+  private static void checkDiscardable(CachedRDDBuilder cache, RDD<?> ancestor) {
+    if (!cache.rowCountStats().isZero()
+        && CacheLocations.readLocations(cache.cachedColumnBuffers()).isComplete()
+        && PlanNodes.listOperators(cache.logicalPlan())
+            .flatMap(PlanNodes::listExpressions)
+            .anyMatch(expression -> !expression.deterministic())) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE,
+          "Nothing was published: the persisted RDD "
+              + ancestor.id()
+              + " may have lost a partition, and recomputing the nondeterministic cached DataFrame that derives from it would change its values. Call unpersist() on the DataFrame and repeat every write that used it; persist the RDD with a storage level that uses the disk.",
+          /* cause= */ null);
+    }
   }
 
   private static MapOutputTrackerMaster getTracker() {
