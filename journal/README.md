@@ -207,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [followers-fill-reserve](bug-followers-fill-reserve.md) | A leader filled the disks of both followers |
 | [former-name-hides-input](bug-former-name-hides-input.md) | A copied table's former name hid an input from a job's check |
 | [fractional-limit](bug-fractional-limit.md) | A local query truncated LIMIT 10.6 |
+| [full-store-purges-needed-log](bug-full-store-purges-needed-log.md) | A full store purged log entries that a stopped node needed |
 | [guard-in-lists-quadratic](bug-guard-in-lists-quadratic.md) | Planning took quadratic time in the number of IN lists |
 | [guard-json-as-text](bug-guard-json-as-text.md) | A guard took JSON for text |
 | [guard-other-forms](bug-guard-other-forms.md) | Four guards missed other forms of their defects |
@@ -253,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [pruning-converted-values](bug-pruning-converted-values.md) | Pruning dropped matching rows |
 | [range-join-spellings](bug-range-join-spellings.md) | Other spellings of a range semi-join lost rows and NULLs |
 | [range-semi-join-quadratic](bug-range-semi-join-quadratic.md) | A guarded range semi-join took quadratic time |
+| [refused-write-applied](bug-refused-write-applied.md) | A write that answered 507 was applied |
 | [registry-commits-other-job](bug-registry-commits-other-job.md) | A successor committed another job with a registered id |
 | [remembered-outcome](bug-remembered-outcome.md) | A coordinator's memory answered for the store |
 | [renamed-partition-field](bug-renamed-partition-field.md) | Every job conflicted after a partition field was renamed |
