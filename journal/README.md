@@ -131,6 +131,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [trino-and-bad-input-check](trino-and-bad-input-check.md) | Trino 434 and 476 shared tables without a wrong row. An unquoted `delete --where id>5` removed 99 of 100 rows, and is now refused. |
 | [speed-change-check](speed-change-check.md) | The speed changes gave no wrong row. One run of a `RANGE` frame did, because DuckDB reads uninitialized memory. |
 | [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |
+| [retest-of-fixes](retest-of-fixes.md) | Independent testers (models) broke every group of the fixes for 0.3.0 at least once, mostly by regressions. |
 
 ## Bugs fixed in 0.3.0
 
