@@ -273,7 +273,9 @@ public final class CorrectionPlanner {
         QueryRequest.of(
                 request.jobId(),
                 request.table(),
-                "SELECT 1 AS is_match FROM " + BASE + " t WHERE " + condition.sql(),
+                // The planner applies the guards, and a second pass would multiply their rewrites.
+                "SELECT 1 AS is_match FROM %s t WHERE (%s\n)"
+                    .formatted(BASE, requireNonNull(request.where())),
                 Map.of())
             .withTimeZone(request.timeZone());
     List<ScanSource> scans =
