@@ -164,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [commit-resent-after-age-limit](bug-commit-resent-after-age-limit.md) | A commit was resent after the age limit |
 | [concurrent-cluster-start](bug-concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
 | [condition-columns](bug-condition-columns.md) | A condition read a column as NULL |
+| [condition-guarded-twice](bug-condition-guarded-twice.md) | A condition on a nanosecond instant took minutes to plan |
 | [converted-timestamps](bug-converted-timestamps.md) | Timestamps without a logical type lost their zone |
 | [copied-check-not-repeated](bug-copied-check-not-repeated.md) | A check of a copied table did not run again after a rival's commit |
 | [copy-adopts-foreign-manifests](bug-copy-adopts-foreign-manifests.md) | copy kept manifests that named the source's files |

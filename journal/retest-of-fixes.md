@@ -12,14 +12,15 @@ Each group of fixes went to an independent tester (a model), who read the change
 | Recovery | 4 | 2 | 4 |
 | Spark | 8 | 5 | 4 |
 | The bundled store | 2 | 2 | 2 |
+| Guards and nanoseconds, the last fixes | 2 | 2 | 1 |
 
 The worst regression came from a guard that took JSON for text, and made a `delete` remove valid rows. Most others came from rules that
-decide by a text, a name or a location in the SQL. Except for the inputs' second fixes, the corrections of these finds have had no tester of their own.
+decide by a text, a name or a location in the SQL. Only the corrections to inputs and guards have had a tester of their own.
 
-The open regressions are refusals and slow planning. Their fixes stay, because the bugs that they removed published wrong rows or skipped a write.
+The open regressions are refusals, slow planning, and a shifted value under a cast of `COLUMNS`. Their fixes stay, because the bugs that they removed published wrong rows or skipped a write.
 
 **Changed tests.** The testers read the existing tests that each group changed. One had become weaker, in `WriterMetadataTest`, and was
-restored. The others were as strict as before, or had asserted the bug. The stricter `PromisesTest` has had no second reader.
+restored. The others were as strict as before, or had asserted the bug.
 
 **A recorded history.** After the last change outside the Spark connector, three stores, two coordinators and three workers ran a mixed load for
 200 s under kills, pauses, partitions and disk faults. Its checker found no violation in 419 jobs, 328 versions and 1,685 reads. The load has
