@@ -61,6 +61,17 @@ final class BoundPlan {
     return nodes.stream().filter(filter).toList();
   }
 
+  /** Returns the scans of the distinct outer values of correlated subqueries. */
+  List<JsonNode> listOuterKeyScans() {
+    return findNodes(
+        node -> node.at("/bound_columns/0").asText().startsWith("__duckdb_delim_scan"));
+  }
+
+  boolean hasCorrelatedInterval() {
+    return listOuterKeyScans().stream()
+        .anyMatch(scan -> scan.path("chunk_types").findValuesAsText("id").contains("INTERVAL"));
+  }
+
   /**
    * Maps each expression of {@code query} whose bound form satisfies {@code filter} to that form.
    * DuckDB binds only one of a SELECT's equal aggregates or keys, which then stands for all.

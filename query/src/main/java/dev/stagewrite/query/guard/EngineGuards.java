@@ -39,7 +39,9 @@ public final class EngineGuards {
   /**
    * As the first, for a query of the tables {@code inputs}, which need not be in {@code engine}.
    */
-  public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+  public static String rewriteSql(
+      Engine engine, String originalSql, Map<String, List<Column>> inputs) {
+    String sql = ColumnsExpander.rewriteSql(engine, originalSql, inputs);
     boolean hasNanoseconds =
         inputs.values().stream()
             .flatMap(List::stream)
@@ -48,6 +50,12 @@ public final class EngineGuards {
     ObjectNode query = trees.parseQuery(sql);
     BoundPlan plan = new BoundPlan(engine, sql, query, inputs);
     PlanRefusals.checkPlan(plan, query);
+    if (new CorrelatedIntervalGuard(engine, query, inputs).rewriteQuery(plan)) {
+      sql = trees.formatQuery(query) + "\n";
+      query = trees.parseQuery(sql);
+      plan = new BoundPlan(engine, sql, query, inputs);
+    }
+    NanosecondGuard nanosecondGuard = new NanosecondGuard(trees, plan, query);
     TypedGuards typedGuards = new TypedGuards(trees, plan, query);
     ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
     FunctionGuards functionGuards = new FunctionGuards(trees);
@@ -62,7 +70,7 @@ public final class EngineGuards {
     boolean isChanged = false;
     for (ObjectNode node : nodes) {
       isChanged |= typedGuards.rewriteNode(node);
-      isChanged |= hasNanoseconds && NanosecondGuard.rewriteOperands(trees, node);
+      isChanged |= hasNanoseconds && nanosecondGuard.rewriteOperands(node);
       isChanged |= tableGuards.rewriteNode(node);
       isChanged |= rewriteCall(functionGuards, node);
       isChanged |=

@@ -36,7 +36,10 @@ public final class NanosecondCastGuard {
    * not bind to {@code inputs}.
    */
   public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    return castLocalValues(engine, TruncatingCasts.rewriteSql(engine, sql, inputs), inputs);
+    return castLocalValues(
+        engine,
+        TruncatingCasts.rewriteSql(engine, ColumnsExpander.rewriteSql(engine, sql, inputs), inputs),
+        inputs);
   }
 
   private static String castLocalValues(

@@ -3,9 +3,11 @@ package dev.stagewrite.query.guard;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Truncates a nanosecond timestamp before DuckDB converts it to microseconds, which it does by
@@ -28,7 +30,47 @@ final class NanosecondGuard {
         ELSE $1 END"""
           .formatted(formatMicroseconds("TIMESTAMP_NS"), formatMicroseconds("TIMESTAMPTZ_NS"));
 
-  private NanosecondGuard() {}
+  private final TreeEditor trees;
+  private final IdentityHashMap<JsonNode, JsonNode> roundingCalls;
+
+  /** {@code query} must still be the tree that {@code plan} was bound from. */
+  NanosecondGuard(TreeEditor trees, BoundPlan plan, JsonNode query) {
+    this.trees = trees;
+    roundingCalls =
+        plan.matchExpressions(
+            query,
+            bound ->
+                !TreeEditor.hasType(bound, "OPERATOR_CAST")
+                    && bound
+                        .path("children")
+                        .valueStream()
+                        .anyMatch(NanosecondGuard::isRoundingCast));
+  }
+
+  private static boolean isRoundingCast(JsonNode bound) {
+    return TreeEditor.hasType(bound, "OPERATOR_CAST")
+        && BoundPlan.getTypeId(BoundPlan.getOperand(bound, 0)).matches("TIMESTAMP(TZ)?_NS")
+        && BoundPlan.getTypeId(bound).matches("TIMESTAMP( WITH TIME ZONE)?");
+  }
+
+  private static boolean isCoarseCast(JsonNode node) {
+    return TreeEditor.hasType(node, "OPERATOR_CAST")
+        && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches();
+  }
+
+  /** Returns the arguments of {@code call} that its bound form casts implicitly. */
+  private static List<JsonNode> listRoundedArguments(ObjectNode call, JsonNode bound) {
+    TreeEditor.unchainCall(call, bound);
+    List<JsonNode> arguments = SyntaxTrees.listArguments(call);
+    return IntStream.range(0, arguments.size())
+        .filter(
+            index ->
+                arguments.size() == bound.path("children").size()
+                    && isRoundingCast(BoundPlan.getOperand(bound, index)))
+        .mapToObj(arguments::get)
+        .filter(argument -> !isCoarseCast(argument))
+        .toList();
+  }
 
   private static String formatMicroseconds(String type) {
     return "(? - (? % 1000 + 1000) % 1000) // 1000"
@@ -36,15 +78,16 @@ final class NanosecondGuard {
   }
 
   /** Rewrites the operands of {@code node} in place, and returns whether any changed. */
-  static boolean rewriteOperands(TreeEditor trees, ObjectNode node) {
+  boolean rewriteOperands(ObjectNode node) {
     List<JsonNode> operands = List.of();
-    if (TreeEditor.hasType(node, "OPERATOR_CAST")
-        && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches()) {
+    if (isCoarseCast(node)) {
       operands = List.of(node.path("child"));
     } else if (FUNCTION_PATTERN
         .matcher(node.path("function_name").asText().toLowerCase(Locale.ROOT))
         .matches()) {
       operands = SyntaxTrees.listArguments(node);
+    } else if (roundingCalls.get(node) instanceof ObjectNode bound) {
+      operands = listRoundedArguments(node, bound);
     }
     List<JsonNode> variables =
         operands.stream().filter(operand -> TreeEditor.countColumns(operand) > 0).toList();

@@ -49,16 +49,12 @@ final class PlanRefusals {
                     .valueStream()
                     .anyMatch(item -> containsType(item, "ARRAY")),
         "A running aggregate of a fixed-size ARRAY repeats the first value in DuckDB. Cast the ARRAY to a list, or give the window an ORDER BY");
-    List<JsonNode> outerKeyScans =
-        plan.findNodes(
-            node -> node.at("/bound_columns/0").asText().startsWith("__duckdb_delim_scan"));
-    if (!outerKeyScans.isEmpty()) {
-      checkCorrelations(plan, query, outerKeyScans);
+    if (!plan.listOuterKeyScans().isEmpty()) {
+      checkCorrelations(plan, query);
     }
   }
 
-  private static void checkCorrelations(
-      BoundPlan plan, JsonNode query, List<JsonNode> outerKeyScans) {
+  private static void checkCorrelations(BoundPlan plan, JsonNode query) {
     if (listNodes(query).stream()
             .filter(node -> node.path("ref_type").asText().equals("ASOF"))
             .count()
@@ -66,11 +62,13 @@ final class PlanRefusals {
       throw StagewriteException.ofInvalidInput(
           "DuckDB ignores ASOF in a join with a correlated LATERAL subquery. Move the correlation to the ON clause");
     }
-    if (outerKeyScans.stream()
-        .anyMatch(scan -> scan.path("chunk_types").findValuesAsText("id").contains("INTERVAL"))) {
+    if (plan.hasCorrelatedInterval()) {
       refuseNodes(
           plan,
-          node -> hasType(node, "LOGICAL_UNNEST") || isBoundCall(node, "unnest"),
+          node ->
+              (hasType(node, "BOUND_UNNEST") && containsType(node, "INTERVAL"))
+                  || (isBoundCall(node, "unnest")
+                      && node.path("returned_types").findValuesAsText("id").contains("INTERVAL")),
           "A lateral unnest of intervals can exchange 30 days for one month in DuckDB. Call unnest() in the select list");
     }
     Set<String> aggregateNames =

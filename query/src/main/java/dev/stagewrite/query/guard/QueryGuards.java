@@ -14,17 +14,24 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Rewrites or refuses clauses of a query. */
 final class QueryGuards {
   private final TreeEditor trees;
   private final OuterAsofGuard asofGuard;
-  private final boolean hasUnionInCte;
+  private final Set<String> unionCteNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private int randomCallCount;
 
   QueryGuards(TreeEditor trees, JsonNode query) {
-    hasUnionInCte = query.findValues("cte_map").stream().anyMatch(QueryGuards::hasUnion);
+    // A definition precedes the CTEs that read it.
+    for (ObjectNode node : listNodes(query)) {
+      if (node.path("key").isTextual() && hasUnion(node.path("value"))) {
+        unionCteNames.add(node.path("key").asText());
+      }
+    }
     this.trees = trees;
     asofGuard = new OuterAsofGuard(trees);
   }
@@ -62,7 +69,7 @@ final class QueryGuards {
   /** In a recursive term, a LIMIT without ORDER BY counts each branch of a union on its own. */
   private void refuseRecursiveLimit(JsonNode cte) {
     if (listNodes(cte.path("right")).stream()
-        .filter(node -> node.has("modifiers") && (hasUnionInCte || hasUnion(node)))
+        .filter(node -> node.has("modifiers") && hasUnion(node))
         .map(node -> node.path("modifiers").valueStream().map(PlanJson::getType).toList())
         .anyMatch(types -> types.contains("LIMIT_MODIFIER") && !types.contains("ORDER_MODIFIER"))) {
       throw StagewriteException.ofInvalidInput(
@@ -70,8 +77,10 @@ final class QueryGuards {
     }
   }
 
-  private static boolean hasUnion(JsonNode query) {
-    return listNodes(query).stream().anyMatch(QueryGuards::isUnion);
+  private boolean hasUnion(JsonNode query) {
+    return listNodes(query).stream()
+        .anyMatch(
+            node -> isUnion(node) || unionCteNames.contains(node.path("table_name").asText()));
   }
 
   /**

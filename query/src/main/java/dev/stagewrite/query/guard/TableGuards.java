@@ -90,14 +90,14 @@ final class TableGuards {
     return !starsByTable.isEmpty();
   }
 
-  private static Stream<ObjectNode> listTables(JsonNode table) {
+  static Stream<ObjectNode> listTables(JsonNode table) {
     return hasType(table, "JOIN")
         ? Stream.concat(listTables(table.path("left")), listTables(table.path("right")))
         : Stream.of((ObjectNode) table);
   }
 
   /** Returns the name that qualifies the columns of {@code table}; empty if it has none. */
-  private static String getTableName(JsonNode table) {
+  static String getTableName(JsonNode table) {
     return table
         .path("alias")
         .asText(table.path("table_name").asText(getFunctionName(table.path("function"))));

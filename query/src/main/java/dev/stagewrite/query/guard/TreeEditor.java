@@ -151,6 +151,22 @@ final class TreeEditor {
     path.set(path.size() - 1, name);
   }
 
+  /** Turns {@code x.f(y)} into {@code f(x, y)} if {@code bound} has x as an operand. */
+  static void unchainCall(ObjectNode call, JsonNode bound) {
+    if (!call.has("schema") || call.path("arguments").size() + 1 != bound.path("children").size()) {
+      return;
+    }
+    ArrayNode path = call.withArray("/qualified_name/path");
+    call.withObject("/qualified_name").putArray("path").add(path.remove(path.size() - 1));
+    call.remove(List.of("schema", "catalog"));
+    call.withArray("/arguments")
+        .insertObject(0)
+        .putObject("expression")
+        .put("class", "COLUMN_REF")
+        .put("type", "COLUMN_REF")
+        .set("column_names", path);
+  }
+
   static boolean isVolatile(JsonNode expression) {
     return listNodes(expression).stream()
         .anyMatch(node -> FunctionRules.VOLATILE_FUNCTIONS.contains(getFunctionName(node)));

@@ -127,7 +127,7 @@ public final class TruncatingCasts {
         .toList();
   }
 
-  private static boolean needsTruncation(JsonNode bound) {
+  static boolean needsTruncation(JsonNode bound) {
     return hasType(bound, "OPERATOR_CAST")
         && !BoundPlan.getTypeId(getOperand(bound, 0)).equals("TIMESTAMP_NS")
         && !formatOperand(bound).equals("$1");

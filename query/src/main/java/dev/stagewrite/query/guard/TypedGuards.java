@@ -58,7 +58,7 @@ final class TypedGuards {
     }
   }
 
-  private static boolean mayBeDefective(JsonNode bound) {
+  static boolean mayBeDefective(JsonNode bound) {
     return isIntervalExtreme(bound)
         || isCompoundShift(bound)
         || mayHaveUtcOffset(bound)
@@ -92,6 +92,7 @@ final class TypedGuards {
       return rewriteExtreme(node);
     }
     if (isCompoundShift(bound)) {
+      TreeEditor.unchainCall(node, bound);
       return rewriteShift(
           node,
           PlanJson.getFunctionName(bound),

@@ -1,0 +1,67 @@
+package dev.stagewrite.query.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OperandTypeGuardsTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT DISTINCT COLUMNS('^[zn]$')::TIMESTAMP FROM e => 2026-12-31 23:59:59.999999|2027-01-01 04:59:59.999999
+          SELECT DISTINCT hour(z_at), hour(n_at) FROM (SELECT COLUMNS('^([zn])$')::TIMESTAMP AS "\\1_at" FROM e) => 23|4
+          SELECT count(*) FROM e WHERE COLUMNS(['z', 'n'])::TIMESTAMP < '2027-01-01' => 0
+          SELECT COLUMNS(['id', 'fee'])::DECIMAL(4, 2) FROM e => 1.00|12.35;2.00|12.35
+          SELECT sum(COLUMNS(['id', 'fee'])::DECIMAL(4, 2)) FROM e => 3.00|24.70
+          SELECT DISTINCT n - DATE '2027-01-01' FROM e => 04:59:59.999999
+          SELECT n - DATE '2027-01-01', count(*) FROM e GROUP BY n - DATE '2027-01-01' => 04:59:59.999999|2
+          SELECT DISTINCT n.subtract(DATE '2027-01-01'), epoch_ns(n) % 1000 FROM e => 04:59:59.999999|999
+          SELECT id, day(ts.date_add(term)), day(e.ts.date_add(term)) FROM e => 1|1|1;2|31|31
+          SELECT id, (SELECT max(day(ts + term + to_days(x::INT))) FROM range(1) r(x)) FROM e => 1|1;2|31
+          SELECT * FROM (SELECT id, term FROM e) o WHERE EXISTS (SELECT * FROM range(2) WHERE range = day(DATE '2027-01-01' + o.term)) => 1|1 month
+          SELECT id, l.term FROM e, LATERAL (SELECT e.term) l => 1|1 month;2|30 days
+          SELECT id, (SELECT count(*) FROM e i WHERE i.ts + i.term > i.ts + o.term) FROM e o, range(1) => 1|0;2|1
+          SELECT id, (SELECT count(*) FROM e i WHERE i.term = o.term) FROM e o => 1|2;2|2
+          SELECT id, day(max(d)) FROM e, unnest(generate_series(ts, ts + INTERVAL 40 DAY, term)) u(d) GROUP BY id => 1|1;2|31
+          SELECT id, day(max(d)) FROM e, generate_series(ts, ts + INTERVAL 40 DAY, term) u(d) GROUP BY id => 1|1;2|31
+          WITH RECURSIVE u AS (SELECT 7 UNION SELECT 8), r(k) AS (SELECT 0 UNION ALL (SELECT k + 1 FROM r WHERE k < 1 LIMIT 1)) FROM r UNION ALL FROM u => 0;1;7;8
+          """)
+  void returnsExpectedRows(String sql, String expectedRows) {
+    try (Engine engine =
+        new Engine(EngineSettings.of(directory, 1).withTimeZone("America/New_York"))) {
+      engine.execute(
+          """
+          CREATE TABLE e AS SELECT *, '2027-01-01 04:59:59.999999999Z'::TIMESTAMPTZ_NS AS z,
+            '2027-01-01 04:59:59.999999999'::TIMESTAMP_NS AS n, '1.2346e1' AS fee, TIMESTAMPTZ '2027-01-01' AS ts
+          FROM (VALUES (1, INTERVAL 1 MONTH), (2, INTERVAL 30 DAY)) v(id, term)
+          """);
+      Map<String, List<Column>> inputs = Map.of("e", engine.describeQuery("FROM e"));
+      // The planner and local queries apply the guards in opposite orders.
+      for (String guardedSql :
+          List.of(
+              SubqueryCastGuard.rewriteSql(
+                  engine, EngineGuards.rewriteSql(engine, sql, inputs), inputs),
+              EngineGuards.rewriteSql(
+                  engine, SubqueryCastGuard.rewriteSql(engine, sql, inputs), inputs))) {
+        assertThat(
+                engine.query(
+                    "SELECT concat_ws('|', *COLUMNS(*)) FROM (" + guardedSql + ")",
+                    row -> row.getString(1)))
+            .containsExactlyInAnyOrder(expectedRows.split(";"));
+      }
+    }
+  }
+}
