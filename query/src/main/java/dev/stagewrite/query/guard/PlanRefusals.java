@@ -62,15 +62,6 @@ final class PlanRefusals {
       throw StagewriteException.ofInvalidInput(
           "DuckDB ignores ASOF in a join with a correlated LATERAL subquery. Move the correlation to the ON clause");
     }
-    if (plan.hasCorrelatedInterval()) {
-      refuseNodes(
-          plan,
-          node ->
-              (hasType(node, "BOUND_UNNEST") && containsType(node, "INTERVAL"))
-                  || (isBoundCall(node, "unnest")
-                      && node.path("returned_types").findValuesAsText("id").contains("INTERVAL")),
-          "A lateral unnest of intervals can exchange 30 days for one month in DuckDB. Call unnest() in the select list");
-    }
     Set<String> aggregateNames =
         plan.findNodes(node -> hasType(node, "BOUND_AGGREGATE")).stream()
             .map(node -> PlanJson.getFunctionName(node).replace("count_star", "count"))

@@ -37,6 +37,9 @@ class OperandTypeGuardsTest {
           SELECT id, (SELECT count(*) FROM e i WHERE i.term = o.term) FROM e o => 1|2;2|2
           SELECT id, day(max(d)) FROM e, unnest(generate_series(ts, ts + INTERVAL 40 DAY, term)) u(d) GROUP BY id => 1|1;2|31
           SELECT id, day(max(d)) FROM e, generate_series(ts, ts + INTERVAL 40 DAY, term) u(d) GROUP BY id => 1|1;2|31
+          SELECT id, v FROM e, unnest([term]) u(v) => 1|1 month;2|30 days
+          SELECT id, v FROM (SELECT id, [term] AS terms FROM e), unnest(terms) u(v) => 1|1 month;2|30 days
+          SELECT id, day(v) FROM e, unnest([ts + term]) u(v) => 1|1;2|31
           WITH RECURSIVE u AS (SELECT 7 UNION SELECT 8), r(k) AS (SELECT 0 UNION ALL (SELECT k + 1 FROM r WHERE k < 1 LIMIT 1)) FROM r UNION ALL FROM u => 0;1;7;8
           """)
   void returnsExpectedRows(String sql, String expectedRows) {

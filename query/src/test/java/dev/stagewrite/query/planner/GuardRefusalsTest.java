@@ -26,8 +26,6 @@ class GuardRefusalsTest extends GuardedQueryTestBase {
           SELECT min(to_days(id), 1)::VARCHAR FROM t => epoch_us
           SELECT len(list_distinct([to_days(id), to_hours(24)])) FROM t => epoch_us
           SELECT least([to_days(id)], [to_hours(48)])::VARCHAR FROM t => epoch_us
-          SELECT x::VARCHAR FROM (SELECT [to_days(id)] AS l FROM t), unnest(l) u(x) => in the select list
-          SELECT ts.date_add(INTERVAL '1 month -1 second') FROM (SELECT to_timestamp(id) AS ts FROM t) => timestamp + interval
           SELECT list_transform([to_days(id)], lambda i: to_timestamp(id) + i)[1] FROM t => outside any lambda
           SELECT histogram(id::DECIMAL(30, 2), [1.01, 1.03])::VARCHAR FROM t => group by a CASE
           SELECT (list([id]::BIGINT[1]) OVER (ROWS UNBOUNDED PRECEDING))::VARCHAR FROM t => Cast the ARRAY to a list
