@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
@@ -92,6 +93,27 @@ final class ManagedJob implements StageTracker.Owner {
                   return null;
                 },
                 planners);
+    if (entry.limits().timeoutMillis() != null || submission.shouldRestart()) {
+      scheduleChecks(() -> state != LifecycleState.OPENING, this::checkOpening);
+    }
+  }
+
+  private void scheduleChecks(BooleanSupplier isStopped, Runnable check) {
+    context.tasks().scheduleOnce(STATE_CHECK_INTERVAL, () -> context.tasks().scheduleRepeatedly(STATE_CHECK_INTERVAL, isStopped, check));
+  }
+
+  /** Ends a job that passes its timeout, or is aborted in the store, while it is planned. */
+  private void checkOpening() {
+    Table table = Table.at(context.environment(), key.table());
+    JobStateMachine stateMachine = new JobStateMachine(table, key.jobId());
+    Optional<String> reason = entry.findExceededLimit(context.environment().clock().millis(), 0);
+    reason.ifPresent(text -> new JobOpener(table).abortUnopenedJob(key.jobId(), entry.optionsHash(), text));
+    // The planner reports a commit, and refuses a submission whose options differ from the job's.
+    stateMachine.findState().map(JobStateMachine.Observation::state)
+        .filter(stored -> state == LifecycleState.OPENING && entry.hasOptionsOf(stored))
+        .map(stored -> reason.map(stateMachine::abortJob).orElse(stored))
+        .filter(stored -> stored.status() == JobState.Status.ABORTED)
+        .ifPresent(aborted -> endJob(getProgress().withOutcome(aborted)));
   }
 
   /** Plans or resumes the job. A new job is registered after its first batches were dispatched. */
@@ -101,7 +123,7 @@ final class ManagedJob implements StageTracker.Owner {
       if (state != LifecycleState.OPENING || (submission.shouldRestart() && !deregisterJob())) {
         return;
       }
-      QueryJobOpener.Result result = context.backend().openJob(submission, slotCount);
+      QueryJobOpener.Result result = context.backend().openJob(submission, slotCount, () -> !state.isActive());
       warnings = result.warnings();
       Job job = result.opened().job();
       if (job == null) {
@@ -206,20 +228,8 @@ final class ManagedJob implements StageTracker.Owner {
         progress.batchCount(),
         progress.stagedBatchCount());
     context.runAsync(started.committer::prepareCommit);
-    context
-        .tasks()
-        .scheduleOnce(
-            STATE_CHECK_INTERVAL,
-            () -> {
-              BooleanSupplier isStopped = () -> !isUsing(started);
-              context
-                  .tasks()
-                  .scheduleRepeatedly(STATE_CHECK_INTERVAL, isStopped, () -> checkJob(started));
-              context
-                  .tasks()
-                  .scheduleRepeatedly(
-                      STATE_CHECK_INTERVAL, isStopped, started::releaseExchangeData);
-            });
+    scheduleChecks(() -> !isUsing(started), () -> checkJob(started));
+scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
     started.advanceStages();
   }
 
@@ -315,8 +325,8 @@ final class ManagedJob implements StageTracker.Owner {
                     throw StagewriteException.of(
                         ErrorCode.FAILURE, "Job '%s' has stopped", key.jobId());
                   }
-                }));
-    Runnable commit =
+                }), () -> !isUsing(current));
+Runnable commit =
         () -> {
           if (abortIfOverLimit(current)) {
             return;

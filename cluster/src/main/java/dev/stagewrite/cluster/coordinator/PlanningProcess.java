@@ -37,7 +37,7 @@ final class PlanningProcess {
   record Open(JobSubmission submission, int slotCount) implements Request {
     @Override
     public Opened callBackend(QueryBackend backend, Environment environment) {
-      QueryJobOpener.Result result = backend.openJob(submission, slotCount);
+      QueryJobOpener.Result result = backend.openJob(submission, slotCount, () -> false);
       Job job = result.opened().job();
       return new Opened(
           result.opened().state(),

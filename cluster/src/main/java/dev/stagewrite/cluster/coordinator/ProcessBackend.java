@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.RecordCache;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Does everything that evaluates users' SQL in one long-lived {@link PlanningProcess}. When that
  * dies, each of its requests is repeated in a process of its own, so only the culprit fails.
  */
-final class ProcessBackend implements JobBackend, QueryEvaluator {
+final class ProcessBackend implements JobBackend {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessBackend.class);
   private static final int ISOLATED_PROCESS_LIMIT = 2;
 
@@ -48,9 +50,9 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
+  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
     PlanningProcess.Opened opened =
-        sendRequest(new PlanningProcess.Open(submission, slotCount), PlanningProcess.Opened.class);
+        sendRequest(new PlanningProcess.Open(submission, slotCount), PlanningProcess.Opened.class, isCancelled);
     cache.addRecords(opened.records());
     QueryRequest query = submission.query();
     Job job =
@@ -65,40 +67,39 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
-    return sendRequest(new PlanningProcess.Explain(request, slotCount), QueryExplanation.class);
+    return sendRequest(new PlanningProcess.Explain(request, slotCount), QueryExplanation.class, () -> false);
   }
 
   @Override
   public JobComparison compareJob(QueryRequest request) {
-    return sendRequest(new PlanningProcess.Compare(request), JobComparison.class);
+    return sendRequest(new PlanningProcess.Compare(request), JobComparison.class, () -> false);
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {
-    CheckRunner.enableChecks(job, committer, this, cluster);
-  }
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
+QueryEvaluator evaluator = new QueryEvaluator() {
 
   @Override
   public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
     return Stream.of(
             sendRequest(
-                new PlanningProcess.RunLocally(request, sizeLimitBytes), QueryResult[].class))
+                new PlanningProcess.RunLocally(request, sizeLimitBytes), QueryResult[].class, isCancelled))
         .findAny();
   }
 
   @Override
   public QueryResult readStagedRows(QueryRequest request) {
-    return sendRequest(new PlanningProcess.ReadStagedRows(request), QueryResult.class);
-  }
+    return sendRequest(new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled); } };
+CheckRunner.enableChecks(job, committer, evaluator, cluster); }
 
-  private <T> T sendRequest(PlanningProcess.Request request, Class<T> resultType) {
+  private <T> T sendRequest(PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled) {
     try {
       try {
-        return getSharedProcess().callHandler(request, resultType);
+        return getSharedProcess().callHandler(request, resultType, isCancelled);
       } catch (ProcessEndedException e) {
         getSharedProcess();
         LOGGER.warn("The planning process {}", e.getMessage());
-        return sendIsolatedRequest(request, resultType);
+        return sendIsolatedRequest(request, resultType, isCancelled);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -106,11 +107,13 @@ final class ProcessBackend implements JobBackend, QueryEvaluator {
     }
   }
 
-  private <T> T sendIsolatedRequest(PlanningProcess.Request request, Class<T> resultType)
+  private <T> T sendIsolatedRequest(PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled)
       throws InterruptedException {
-    isolatedProcesses.acquire();
+    do {
+if (isCancelled.getAsBoolean()) { throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled"); }
+} while (!isolatedProcesses.tryAcquire(1, TimeUnit.SECONDS));
     try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits)) {
-      return process.callHandler(request, resultType);
+      return process.callHandler(request, resultType, isCancelled);
     } catch (ProcessEndedException e) {
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT, "The process that handled only this query " + e.getMessage(), e);

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
@@ -26,7 +27,7 @@ final class QueryBackend implements JobBackend {
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
+  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
     QueryRequest request = submission.query();
     return QueryJobOpener.openJob(
         environment,
@@ -53,7 +54,7 @@ final class QueryBackend implements JobBackend {
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
     CheckRunner.enableChecks(job, committer, new TableQuery(environment), cluster);
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.process;
 
+import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ByteSizes;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link ChildProcess} that answers concurrent requests within limits. Thread-safe. */
 public final class CallableProcess implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
-  private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
+  private static final long CANCELLATION_TIMEOUT_MILLIS = 3000;
+private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private static final long REQUIRED_SCRATCH_BYTES = 256 << 20;
 
   private final Limits limits;
@@ -95,15 +97,15 @@ public final class CallableProcess implements AutoCloseable {
                 }));
   }
 
-  /** Returns the handler's result, or throws its failure. A timeout is invalid input. */
-  public <T> T callHandler(Object request, Class<T> resultType)
+  /** Returns the handler's result, or throws its failure. A timeout is invalid input. The process is killed if the call continues for 3 s while {@code isCancelled} holds. */
+  public <T> T callHandler(Object request, Class<T> resultType, BooleanSupplier isCancelled)
       throws ProcessEndedException, InterruptedException {
     long callId = nextCallId.getAndIncrement();
     CompletableFuture<Message> future = new CompletableFuture<>();
     responses.put(callId, future);
     try {
       process.sendMessage(new Message(callId, Json.MAPPER.valueToTree(request), null));
-      Message response = awaitResponse(future);
+      Message response = awaitResponse(future, isCancelled);
       if (response.failure() != null) {
         throw response.failure().toException();
       }
@@ -113,9 +115,10 @@ public final class CallableProcess implements AutoCloseable {
     }
   }
 
-  private Message awaitResponse(CompletableFuture<Message> future)
+  private Message awaitResponse(CompletableFuture<Message> future, BooleanSupplier isCancelled)
       throws ProcessEndedException, InterruptedException {
-    for (long waitedMillis = 0;
+    long cancelledMillis = 0;
+for (long waitedMillis = 0;
         waitedMillis < limits.timeout().toMillis();
         waitedMillis += POLL_INTERVAL_MILLIS) {
       try {
@@ -124,7 +127,9 @@ public final class CallableProcess implements AutoCloseable {
         if (process.readResidentBytes() > limits.memoryBytes()) {
           killProcess("passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()));
         }
-        if (hasEnded()) {
+        cancelledMillis += isCancelled.getAsBoolean() ? POLL_INTERVAL_MILLIS : 0;
+if (cancelledMillis > CANCELLATION_TIMEOUT_MILLIS) { killProcess("was killed after the cancellation of a call"); }
+if (hasEnded()) {
           throw new ProcessEndedException(exitReason.join());
         }
       }

@@ -17,9 +17,10 @@ interface AttemptExecutor extends AutoCloseable {
    * What the attempts occupy.
    *
    * @param slotHolders the attempts that hold a slot, with the bytes that they have written
+   * @param filteringIds the attempts that run the query of a join filter, which takes no slot
    * @param loadedJobCount the jobs whose plan and engines are loaded
    */
-  record Usage(List<WorkerMessage.OutputSize> slotHolders, int loadedJobCount) {}
+  record Usage(List<WorkerMessage.OutputSize> slotHolders, List<Long> filteringIds, int loadedJobCount) {}
 
   /** Exactly one component is present. */
   record Event(

@@ -40,7 +40,8 @@ final class AttemptTask {
   private int heldFetchPermits;
 
   private boolean isCancelled;
-  private volatile @Nullable RunnableBatch computingBatch;
+  private volatile @Nullable RunnableBatch fetchingBatch;
+private volatile @Nullable RunnableBatch computingBatch;
   private @Nullable Runnable cancelAction;
   private @Nullable Thread waitingThread;
 
@@ -74,7 +75,11 @@ final class AttemptTask {
         .map(batch -> new WorkerMessage.OutputSize(assignment.id(), batch.getOutputSizeBytes()));
   }
 
-  /**
+  boolean isEvaluatingJoinFilter() {
+ RunnableBatch batch = fetchingBatch;
+ return batch != null && batch.isEvaluatingJoinFilter(); }
+
+/**
    * Makes the attempt fail soon. A store request is never interrupted, because other attempts may
    * share it.
    */
@@ -185,7 +190,9 @@ final class AttemptTask {
       awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchPermits));
       heldFetchPermits = fetchPermits;
     }
-    batch.fetchInput();
+    fetchingBatch = batch;
+batch.fetchInput();
+fetchingBatch = null;
     releaseFetchPermits();
   }
 

@@ -99,7 +99,8 @@ final class ProcessExecutor implements AttemptExecutor {
     private final Optional<JobKey> suspect;
     private final ChildProcess process;
     private long lastEventTick = currentTick;
-    private int loadedJobCount;
+    private List<Long> filteringIds = List.of();
+private int loadedJobCount;
     private boolean isKilled;
 
     Child(Optional<JobKey> suspect) {
@@ -230,6 +231,7 @@ final class ProcessExecutor implements AttemptExecutor {
     Started started = event.started();
     if (usage != null) {
       child.loadedJobCount = usage.loadedJobCount();
+child.filteringIds = usage.filteringIds();
       usage
           .slotHolders()
           .forEach(
@@ -307,8 +309,7 @@ final class ProcessExecutor implements AttemptExecutor {
       for (Attempt attempt : running) {
         int timeoutTicks =
             hasOtherWork && !attempt.hasJobEnded ? SHARED_CANCELLATION_TICKS : CANCELLATION_TICKS;
-        if (attempt.holdsSlot
-            && attempt.cancellationTick != null
+        if ((attempt.holdsSlot || child.filteringIds.contains(attempt.assignment.id())) && attempt.cancellationTick != null
             && currentTick - attempt.cancellationTick > timeoutTicks) {
           LOGGER.warn(
               "{} ignores its cancellation; killing its engine process",
@@ -334,7 +335,8 @@ final class ProcessExecutor implements AttemptExecutor {
                 attempt ->
                     new WorkerMessage.OutputSize(attempt.assignment.id(), attempt.outputBytes))
             .toList(),
-        children.values().stream().mapToInt(child -> child.loadedJobCount).sum());
+        children.values().stream().flatMap(child -> child.filteringIds.stream()).toList(),
+children.values().stream().mapToInt(child -> child.loadedJobCount).sum());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -119,7 +120,7 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount) {
+  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
 
     JobOpener.Planner planner =
         head -> {
@@ -235,7 +236,7 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster) {}
+  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {}
 
   @Override
   public void close() {}

@@ -1,5 +1,11 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.core.storage.Location;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.Map;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -97,5 +103,49 @@ class ChildProcessesTest {
     assertThatThrownBy(() -> client.runJob(JobSubmission.of(checked), progress -> {}))
         .hasMessageContaining("crashed with exitCode=");
     assertRunsJob("after_crash");
+  }
+
+  @Test
+  void abortStopsJoinFilter() {
+    cluster.startCoordinator();
+    Worker worker = cluster.startWorkerWithProcesses(1);
+    client = cluster.createClient();
+    assertRunsJob("before_abort");
+    ProcessHandle engineProcess = ProcessHandle.current().children().filter(child -> child.info().commandLine().orElse("").contains("EngineProcess")).findAny().orElseThrow();
+    waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
+    client.submitJob(JobSubmission.of(QueryRequest.of("job", cluster.getWarehouse().resolve("endless"),
+        "SELECT id FROM events JOIN (SELECT " + ENDLESS_CALL.formatted("id") + " AS customer FROM customers) USING (customer)",
+        Map.of("events", getInputLocations(20), "customers", getInputLocations(1))).withBatchSizeBytes(0L)));
+    waitUntil(() -> worker.getStatus().loadedJobCount() == 1);
+    Duration startCpuDuration = getCpuDuration(engineProcess);
+    waitUntil(() -> getCpuDuration(engineProcess).minus(startCpuDuration).toSeconds() >= 3);
+    assertThat(worker.getStatus().busySlotCount()).isZero();
+
+    new JobStateMachine(cluster.getTable("endless"), "job").abortJob("test");
+
+    waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
+  }
+
+  private List<Location> getInputLocations(int fileCount) {
+    return cluster.createRequest("unused", fileCount).inputs().get("events");
+  }
+
+  private static Duration getCpuDuration(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  
+
+  @Test
+  void timeoutStopsPlanning() {
+    cluster.usePlanningProcess(new CallableProcess.Limits(1_000_000_000, Duration.ofHours(1)));
+    cluster.startCoordinator();
+    
+    CompletableFuture<JobProgress> outcome = cluster.startJob(JobSubmission.of(createRequest("endless", ENDLESS_CALL, "0")).withLimits(new JobLimits(2000L, null)));
+
+    waitUntil(outcome::isDone);
+
+    assertThatThrownBy(outcome::join).hasMessageContaining("--timeout of 2 s");
+    waitUntil(() -> Thread.getAllStackTraces().values().stream().flatMap(Stream::of).noneMatch(frame -> frame.getMethodName().equals("callHandler")));
   }
 }

@@ -115,7 +115,9 @@ public final class Batch implements RunnableBatch {
     }
   }
 
-  private void fetchSources() {
+  @Override public boolean isEvaluatingJoinFilter() { return runner.getFetcher().isEvaluatingJoinFilter(); }
+
+private void fetchSources() {
     List<Supplier<BatchSource>> fetches = new ArrayList<>();
     task.getStage().sources().forEach(source -> fetches.add(() -> fetchSource(source)));
     Integer buildStage = task.decision().keyFilterStage();

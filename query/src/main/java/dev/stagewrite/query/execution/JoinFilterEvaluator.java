@@ -1,5 +1,15 @@
 package dev.stagewrite.query.execution;
 
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Engine;
@@ -14,31 +24,108 @@ final class JoinFilterEvaluator {
   /** More keys than this are described by their range. */
   private static final int MAXIMUM_LISTED_COUNT = 400;
 
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
   private final EnginePool engines;
-  private final Map<JoinFilter, List<InputFilter>> results = new HashMap<>();
+  private final Executor executor;
+private final AtomicInteger callCount = new AtomicInteger();
+  private final Map<JoinFilter, Evaluation> evaluations = new HashMap<>();
 
-  JoinFilterEvaluator(EnginePool engines) {
-    this.engines = engines;
-  }
+  /** One run of a filter's query, which continues while any attempt waits for it. */
+  private final class Evaluation {
+    private final CompletableFuture<List<InputFilter>> result = new CompletableFuture<>();
+    private final AtomicBoolean isStarted = new AtomicBoolean();
+    private @Nullable Engine runningEngine;
+    private boolean isCancelled;
 
-  /**
-   * Returns a conjunction that every row with a match satisfies. {@code sources} are those of
-   * {@code filter}.
-   */
-  synchronized List<InputFilter> evaluateFilter(JoinFilter filter, List<BatchSource> sources) {
-    if (!results.containsKey(filter)) {
+    /** Guarded by the evaluator's monitor. */
+    private int waiterCount;
+
+    List<InputFilter> runQuery(JoinFilter filter, List<BatchSource> sources) {
+      AtomicReference<List<InputFilter>> filters = new AtomicReference<>();
       BatchEngine engine = engines.acquireEngine(1, 1);
       try {
+        setRunningEngine(engine.getEngine());
         engine.configureOptimizers(List.of());
         BatchQuery query = new BatchQuery(engine, 0, 1);
-        query.runWithViews(sources, () -> results.put(filter, describeKeys(query, filter)));
+        query.runWithViews(sources, () -> filters.set(describeKeys(query, filter)));
+        setRunningEngine(null);
       } catch (RuntimeException e) {
         engine.close();
         throw e;
       }
       engines.releaseEngine(engine);
+      return requireNonNull(filters.get());
     }
-    return requireNonNull(results.get(filter));
+
+    private synchronized void setRunningEngine(@Nullable Engine engine) {
+      if (isCancelled) {
+        throw StagewriteException.of(ErrorCode.FAILURE, "The join filter was cancelled");
+      }
+      runningEngine = engine;
+    }
+
+    synchronized void cancelQuery() {
+      isCancelled = true;
+      if (runningEngine != null) {
+        runningEngine.cancel();
+      }
+    }
+  }
+
+  JoinFilterEvaluator(EnginePool engines, Executor executor) {
+    this.engines = engines;
+    this.executor = executor;
+  }
+
+  /**
+   * Returns a conjunction that every row with a match satisfies. {@code sources} are those of
+   * {@code filter}. The wait ends when {@code checkCancellation} throws.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // completeAsync returns its receiver.
+List<InputFilter> evaluateFilter(JoinFilter filter, List<BatchSource> sources, Runnable checkCancellation) {
+    Evaluation evaluation = addWaiter(filter);
+    try {
+      if (evaluation.isStarted.compareAndSet(false, true)) {
+        try {
+          evaluation.result.completeAsync(() -> evaluation.runQuery(filter, sources), executor);
+        } catch (RuntimeException | Error e) {
+          evaluation.result.completeExceptionally(e);
+        }
+      }
+      while (!evaluation.result.isDone()) {
+        checkCancellation.run();
+        evaluation.result.copy().completeOnTimeout(List.of(), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS).join();
+      }
+      return evaluation.result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      if (removeWaiter(filter, evaluation)) {
+        evaluation.cancelQuery();
+        // The sources and the engine pool must outlive the query.
+        evaluation.result.exceptionally(failure -> List.of()).join();
+      }
+      callCount.decrementAndGet();
+    }
+  }
+
+  /** Returns whether an attempt waits for the query of a filter. */
+  boolean isEvaluating() {
+    return callCount.get() > 0;
+  }
+
+  private synchronized Evaluation addWaiter(JoinFilter filter) {
+    callCount.incrementAndGet();
+    Evaluation evaluation = evaluations.computeIfAbsent(filter, unused -> new Evaluation());
+    evaluation.waiterCount++;
+    return evaluation;
+  }
+
+  /** Returns whether {@code evaluation} was discarded, because it has no waiter and no result. */
+  private synchronized boolean removeWaiter(JoinFilter filter, Evaluation evaluation) {
+    boolean hasResult = evaluation.result.isDone() && !evaluation.result.isCompletedExceptionally();
+    return --evaluation.waiterCount == 0 && !hasResult && evaluations.remove(filter, evaluation);
   }
 
   private static List<InputFilter> describeKeys(BatchQuery query, JoinFilter filter) {

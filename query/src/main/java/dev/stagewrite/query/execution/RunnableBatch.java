@@ -19,7 +19,10 @@ public interface RunnableBatch extends AutoCloseable {
   /** Reads what computing needs, without a slot. */
   void fetchInput();
 
-  /** Computes, in a slot. */
+  /** Returns whether the fetch phase may be waiting for the query of a join filter. Thread-safe. */
+default boolean isEvaluatingJoinFilter() { return false; }
+
+/** Computes, in a slot. */
   void computeResult();
 
   /** Returns the record that won; empty if the job has ended. */

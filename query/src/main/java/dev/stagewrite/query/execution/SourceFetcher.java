@@ -71,7 +71,7 @@ final class SourceFetcher implements AutoCloseable {
     this.sortHeapBytes = sortHeapBytes;
     Job job = stages.getJob();
     this.stages = stages;
-    this.joinFilters = new JoinFilterEvaluator(engines);
+    this.joinFilters = new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
     this.plan = stages.getPlan();
     this.scratchSpace = scratchSpace;
     this.inputFetcher =
@@ -80,7 +80,9 @@ final class SourceFetcher implements AutoCloseable {
     this.parquetExchange = new ParquetExchange(job);
   }
 
-  /** Returns a WHOLE source, which the caller must not close. */
+  boolean isEvaluatingJoinFilter() { return joinFilters.isEvaluating(); }
+
+/** Returns a WHOLE source, which the caller must not close. */
   BatchSource fetchShared(StageSource source, Runnable checkCancellation) {
     return sharedSources
         .computeIfAbsent(source, unused -> new SharedSource())
@@ -119,7 +121,7 @@ final class SourceFetcher implements AutoCloseable {
               filter,
               filter.sources().stream()
                   .map(keys -> fetchShared(keys, checkCancellation))
-                  .toList()));
+                  .toList(), checkCancellation));
     }
     return new SplitScan(
         inputFetcher,
