@@ -21,6 +21,7 @@ import dev.stagewrite.cli.table.HistoryCommand;
 import dev.stagewrite.cli.table.RepairCommand;
 import dev.stagewrite.cli.table.RollbackCommand;
 import dev.stagewrite.cli.table.TagCommand;
+import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.core.Release;
 import java.util.List;
 import java.util.stream.Stream;
@@ -92,6 +93,7 @@ public final class Main {
 
   /** Runs one command and exits with its code. */
   public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(FatalErrors::handleFailure);
     Preloader.startThreads(
         /* isJobSubmission= */ arguments.length > 0 && arguments[0].equals("run"));
     // No option has one of these types, which picocli would load by reflection.

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs independent store requests concurrently, with a bound on each call.
+ * Runs independent store requests concurrently, with a bound on each call and on the process.
  *
  * @param executor must start tasks without waiting for other tasks, or run them in the caller
  * @param limit the maximum number of concurrent tasks of one call
@@ -29,6 +30,11 @@ public record Parallelism(Executor executor, int limit) {
    */
   public static final long STACK_SIZE_BYTES = 16 << 20;
 
+  /** The threads that all calls of this process use beside their callers' own. */
+  static final int HELPER_THREAD_LIMIT = 384;
+
+  private static final Semaphore HELPER_PERMITS = new Semaphore(HELPER_THREAD_LIMIT);
+
   /** Runs every task in the calling thread, in order. */
   public static final Parallelism SEQUENTIAL = new Parallelism(Runnable::run, 1);
 
@@ -38,12 +44,25 @@ public record Parallelism(Executor executor, int limit) {
         Executors.newCachedThreadPool(createThreadFactory("stagewrite-io")), limit);
   }
 
-  /** Returns a factory of daemon threads named {@code prefix-N}. */
+  /**
+   * Returns a factory of daemon threads named {@code prefix-N}. A failure to start one also goes to
+   * the default uncaught exception handler, since a pool drops the task.
+   */
   public static ThreadFactory createThreadFactory(String prefix) {
     AtomicInteger threadCount = new AtomicInteger();
     return task -> {
       Thread thread =
-          new Thread(null, task, prefix + "-" + threadCount.incrementAndGet(), STACK_SIZE_BYTES);
+          new Thread(null, task, prefix + "-" + threadCount.incrementAndGet(), STACK_SIZE_BYTES) {
+            @Override
+            public synchronized void start() {
+              try {
+                super.start();
+              } catch (OutOfMemoryError e) {
+                getUncaughtExceptionHandler().uncaughtException(this, e);
+                throw e;
+              }
+            }
+          };
       thread.setDaemon(true);
       return thread;
     };
@@ -61,12 +80,13 @@ public record Parallelism(Executor executor, int limit) {
   public void forEachIndex(int count, IntConsumer action) {
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-    Runnable loop =
-        () -> {
+    Consumer<Runnable> loop =
+        beforeAction -> {
           try {
             for (int index = nextIndex.getAndIncrement();
                 index < count && firstFailure.get() == null;
                 index = nextIndex.getAndIncrement()) {
+              beforeAction.run();
               action.accept(index);
             }
           } catch (RuntimeException | Error e) {
@@ -74,10 +94,15 @@ public record Parallelism(Executor executor, int limit) {
           }
         };
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
-    for (int taskCount = 1; taskCount < Math.min(limit, count); taskCount++) {
-      tasks.add(CompletableFuture.runAsync(loop, executor));
-    }
-    loop.run();
+    // The caller never waits for a permit, so nested calls cannot deadlock.
+    loop.accept(
+        () -> {
+          while (tasks.size() + 1 < Math.min(limit, count)
+              && nextIndex.get() < count
+              && HELPER_PERMITS.tryAcquire()) {
+            tasks.add(startHelper(() -> loop.accept(() -> {})));
+          }
+        });
     tasks.forEach(CompletableFuture::join);
     Throwable failure = firstFailure.get();
     if (failure instanceof Error error) {
@@ -85,6 +110,17 @@ public record Parallelism(Executor executor, int limit) {
     }
     if (failure instanceof RuntimeException exception) {
       throw exception;
+    }
+  }
+
+  /** Runs {@code loop}, and then releases the permit that the caller has acquired. */
+  private CompletableFuture<Void> startHelper(Runnable loop) {
+    try {
+      return CompletableFuture.runAsync(loop, executor)
+          .whenComplete((unused, failure) -> HELPER_PERMITS.release());
+    } catch (RuntimeException | Error e) {
+      HELPER_PERMITS.release();
+      throw e;
     }
   }
 

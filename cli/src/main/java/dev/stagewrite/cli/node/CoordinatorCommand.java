@@ -14,6 +14,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.NativeLibraries;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -71,7 +72,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
     NativeLibraries.startLoadingSnappy();
-    Environment environment = Environment.fromVariables(System.getenv());
+    Map<String, String> defaultVariables = listen.getDefaultVariables(Location.parse(warehouse));
+    Environment environment = ListenOptions.createEnvironment(defaultVariables);
     CoordinatorSettings coordinatorSettings =
         new CoordinatorSettings(
             ObjectStores.createUnrestrictedStore(System.getenv()),
@@ -85,7 +87,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     Coordinator coordinator =
         isInProcess
             ? new Coordinator(environment, coordinatorSettings)
-            : new Coordinator(environment, coordinatorSettings, planningLimits);
+            : new Coordinator(environment, coordinatorSettings, planningLimits, defaultVariables);
     TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
     CoordinatorServer server =
@@ -96,8 +98,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
     if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) == null) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info(
-              "{} is not set, so jobs can access every location that the nodes can",
-              ObjectStores.ALLOWED_LOCATIONS_VARIABLE);
+              "{} is not set, so jobs can access {}",
+              ObjectStores.ALLOWED_LOCATIONS_VARIABLE,
+              defaultVariables.getOrDefault(
+                  ObjectStores.ALLOWED_LOCATIONS_VARIABLE, "every location that this node can"));
     }
     coordinator.startElection();
     ListenOptions.runUntilTerminated(

@@ -1,9 +1,16 @@
 package dev.stagewrite.cli.node;
 
 import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStores;
+import dev.stagewrite.core.table.Environment;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The address of a coordinator or a worker, and the lifetime of its process. */
@@ -31,6 +38,42 @@ final class ListenOptions {
           + suffix;
     } catch (UnknownHostException e) {
       return host + "/" + UUID.randomUUID() + suffix;
+    }
+  }
+
+  /**
+   * Returns the variables that this node adds to its environment. Unless the operator has listed
+   * the allowed locations, a node that other machines can reach allows every bucket and no local
+   * path outside {@code warehouse}.
+   */
+  Map<String, String> getDefaultVariables(@Nullable Location warehouse) {
+    if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) != null || isLoopback()) {
+      return Map.of();
+    }
+    String entries = ObjectStores.ALL_BUCKETS;
+    if (warehouse != null && warehouse.isLocal()) {
+      String path = warehouse.toPath().toString();
+      if (path.contains(",")) {
+        throw StagewriteException.ofInvalidInput(
+            "--warehouse %s contains a comma. Set %s to a directory above it",
+            path, ObjectStores.ALLOWED_LOCATIONS_VARIABLE);
+      }
+      entries += "," + path;
+    }
+    return Map.of(ObjectStores.ALLOWED_LOCATIONS_VARIABLE, entries);
+  }
+
+  static Environment createEnvironment(Map<String, String> defaultVariables) {
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    variables.putAll(defaultVariables);
+    return Environment.fromVariables(variables);
+  }
+
+  private boolean isLoopback() {
+    try {
+      return InetAddress.getByName(host).isLoopbackAddress();
+    } catch (UnknownHostException e) {
+      return false;
     }
   }
 

@@ -15,6 +15,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -89,7 +90,8 @@ public final class WorkerCommand implements Callable<Integer> {
             ? WorkerSettings.of(name, slotCount, directory)
             : new WorkerSettings(
                 name, slotCount, directory, Units.parseSize("--slot-memory", slotMemory));
-    Environment environment = Environment.fromVariables(System.getenv());
+    Map<String, String> defaultVariables = listen.getDefaultVariables(null);
+    Environment environment = ListenOptions.createEnvironment(defaultVariables);
     ExchangeMode mode = exchangeOptions.chooseMode(serverSettings, access);
     ExchangeServer exchangeServer =
         new ExchangeServer(
@@ -103,7 +105,7 @@ public final class WorkerCommand implements Callable<Integer> {
             ? new Worker(
                 environment.withExchange(ExchangeStorage.fromVariables(exchange, System.getenv())),
                 settings)
-            : new Worker(settings, exchange);
+            : new Worker(settings, exchange, defaultVariables);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates and uses pools of daemon threads. */
+/**
+ * Creates and uses pools of daemon threads. A task's {@link Error} goes to the uncaught exception
+ * handler.
+ */
 public final class ThreadPools {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPools.class);
 
@@ -87,8 +90,12 @@ public final class ThreadPools {
       task.run();
     } catch (StagewriteException e) {
       LOGGER.warn("{}", Failure.of(e).toSingleLine());
-    } catch (RuntimeException | Error e) {
+    } catch (RuntimeException e) {
       LOGGER.error("A background task failed", e);
+    } catch (Error e) {
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
     }
   }
 }

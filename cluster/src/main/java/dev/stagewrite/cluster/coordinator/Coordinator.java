@@ -85,24 +85,26 @@ public final class Coordinator
 
   /**
    * Creates a standby that plans in a child process, which reaches the store with this process's
-   * environment variables.
+   * environment and {@code variables}.
    */
   public Coordinator(
       Environment environment,
       CoordinatorSettings settings,
-      CallableProcess.Limits planningLimits) {
-    this(environment, new RecordCache(environment.store()), settings, planningLimits);
+      CallableProcess.Limits planningLimits,
+      Map<String, String> variables) {
+    this(environment, new RecordCache(environment.store()), settings, planningLimits, variables);
   }
 
   private Coordinator(
       Environment environment,
       RecordCache cache,
       CoordinatorSettings settings,
-      CallableProcess.Limits planningLimits) {
+      CallableProcess.Limits planningLimits,
+      Map<String, String> variables) {
     this(
         environment.withStore(cache),
         SystemTaskRunner.INSTANCE,
-        new ProcessBackend(environment.withStore(cache), cache, planningLimits),
+        new ProcessBackend(environment.withStore(cache), cache, planningLimits, variables),
         settings);
   }
 

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
@@ -15,6 +14,7 @@ import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -49,8 +49,12 @@ interface JobBackend extends AutoCloseable {
     Optional<String> findEngineVersion();
   }
 
-  /** Plans, resumes or restarts a job for a cluster of {@code slotCount} slots. It may fail once {@code isCancelled} holds. */
-  QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled);
+  /**
+   * Plans, resumes or restarts a job for a cluster of {@code slotCount} slots. It may fail once
+   * {@code isCancelled} holds.
+   */
+  QueryJobOpener.Result openJob(
+      JobSubmission submission, int slotCount, BooleanSupplier isCancelled);
 
   QueryExplanation explainQuery(QueryRequest request, int slotCount);
 
@@ -63,8 +67,12 @@ interface JobBackend extends AutoCloseable {
         : new QueryStageGraph(job);
   }
 
-  /** Makes {@code committer} run the checks, large ones on {@code cluster}. They may fail once {@code isCancelled} holds. */
-  void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled);
+  /**
+   * Makes {@code committer} run the checks, large ones on {@code cluster}. They may fail once
+   * {@code isCancelled} holds.
+   */
+  void enableChecks(
+      Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled);
 
   /** Checks the staged result, and publishes it. */
   default void commitJob(Job job, Committer committer, Consumer<CommitResult> onVisible) {

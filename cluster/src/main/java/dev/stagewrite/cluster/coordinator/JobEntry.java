@@ -1,6 +1,8 @@
 package dev.stagewrite.cluster.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param unfinishedRecoveryCount the consecutive coordinators that stopped while loading the job
  * @param submissionIds the latest submissions whose clients get this job's outcome
  * @param planId the plan that those submissions were running; null if it is not recorded
+ * @param stalledTermCount the consecutive coordinators that stopped soon after they continued the
+ *     job, with no new record
  */
 record JobEntry(
     JobKey key,
@@ -43,7 +47,9 @@ record JobEntry(
     long exchangeSizeBytes,
     int unfinishedRecoveryCount,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> submissionIds,
-    @Nullable String planId) {
+    @Nullable String planId,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int stalledTermCount) {
   JobEntry {
     submissionIds = Objects.requireNonNullElse(submissionIds, List.of());
   }
@@ -61,7 +67,8 @@ record JobEntry(
         0,
         0,
         List.of(),
-        null);
+        null,
+        0);
   }
 
   static void upgradeVersion1(ObjectNode entry) {
@@ -87,7 +94,8 @@ record JobEntry(
         sizeBytes,
         unfinishedRecoveryCount,
         submissionIds,
-        planId);
+        planId,
+        stalledTermCount);
   }
 
   JobEntry withUnfinishedRecoveryCount(int count) {
@@ -103,7 +111,8 @@ record JobEntry(
         exchangeSizeBytes,
         count,
         submissionIds,
-        planId);
+        planId,
+        stalledTermCount);
   }
 
   JobEntry withSubmissions(List<String> ids, @Nullable String currentPlanId) {
@@ -119,7 +128,25 @@ record JobEntry(
         exchangeSizeBytes,
         unfinishedRecoveryCount,
         ids,
-        currentPlanId);
+        currentPlanId,
+        stalledTermCount);
+  }
+
+  JobEntry withStalledTermCount(int count) {
+    return new JobEntry(
+        key,
+        optionsHash,
+        shouldCommit,
+        faults,
+        priority,
+        limits,
+        submittedAtMillis,
+        dispatchedCounts,
+        exchangeSizeBytes,
+        unfinishedRecoveryCount,
+        submissionIds,
+        planId,
+        count);
   }
 
   /** Returns false if {@code stored} is the state of another job with this id, as after a drop. */

@@ -8,7 +8,6 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
-import dev.stagewrite.cluster.scheduling.JobSchedule;
 import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
@@ -21,6 +20,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.planner.QueryExplanation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -44,12 +45,15 @@ final class JobManager implements JobService {
   private static final int RUNNING_JOB_LIMIT = 256;
   private static final int RETAINED_JOB_COUNT = 100;
 
-  /** The attempts that are running when dispatch pauses still report their records. */
-  private static final int COLLECTOR_THREAD_COUNT = 2 * JobSchedule.COLLECTION_LIMIT;
+  private static final int COLLECTOR_THREAD_COUNT = 256;
 
   private static final int ENCODER_THREAD_COUNT = 3;
   static final int PLANNER_THREAD_COUNT = 32;
   private static final int LOADER_THREAD_COUNT = 8;
+
+  /** From this {@code stalledTermCount}, jobs are continued one at a time. */
+  private static final int ISOLATED_TERM_COUNT = ManagedJob.STALLED_TERM_LIMIT - 3;
+
   private final TermContext context;
   private final Executor planners;
   private final OutcomeReader outcomes;
@@ -113,6 +117,7 @@ final class JobManager implements JobService {
   void recoverJobs(JobRegistry registry) {
     Executor loaders = context.tasks().createExecutor("stagewrite-loader", LOADER_THREAD_COUNT);
     Executor suspectLoader = context.tasks().createExecutor("stagewrite-suspect-loader", 1);
+    List<ManagedJob> stalledJobs = new ArrayList<>();
     for (JobEntry entry :
         registry.jobs().stream()
             .sorted(Comparator.comparingInt(JobEntry::unfinishedRecoveryCount))
@@ -122,11 +127,32 @@ final class JobManager implements JobService {
       entry
           .submissionIds()
           .forEach(id -> submissions.addSubmission(SubmissionKey.of(entry.key(), id), job));
-      (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::recoverJob);
+      if (entry.stalledTermCount() >= ISOLATED_TERM_COUNT) {
+        stalledJobs.add(job);
+      } else {
+        (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::adoptJob);
+      }
     }
+    stalledJobs.sort(Comparator.comparingInt(job -> job.getEntry().stalledTermCount()));
+    adoptSequentially(stalledJobs);
     context.history().restoreHistory(registry);
     submissions.restoreCommits(registry.committedSubmissions());
     registry.uncleanedJobs().forEach(context.cleaner()::scheduleCleanup);
+  }
+
+  /** Continues each job once the previous one has made progress, or after a timeout. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only schedules a task.
+  private void adoptSequentially(List<ManagedJob> stalledJobs) {
+    if (!stalledJobs.isEmpty() && !isStopped) {
+      ManagedJob job = stalledJobs.get(0);
+      CompletableFuture<Void> suspicionEnd = job.getSuspicionEnd();
+      suspicionEnd.thenRun(() -> adoptSequentially(stalledJobs.subList(1, stalledJobs.size())));
+      context
+          .tasks()
+          .scheduleOnce(
+              ManagedJob.SUSPICION_TIMEOUT.plusSeconds(5), () -> suspicionEnd.complete(null));
+      context.runAsync(job::adoptJob);
+    }
   }
 
   @Override
@@ -297,13 +323,17 @@ final class JobManager implements JobService {
   }
 
   JobRegistry getRegistry() {
+    boolean hasSubmissionIds =
+        !submissions.listCommits().isEmpty()
+            || listJobs().stream()
+                .anyMatch(job -> job.getState().isActive() && !submissions.listIds(job).isEmpty());
     return context
         .history()
         .createRegistry(
             listJobs().stream()
                 .filter(
                     job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
-                .map(job -> job.createRegistryEntry(submissions.listIds(job)))
+                .map(job -> job.createRegistryEntry(submissions.listIds(job), hasSubmissionIds))
                 .toList(),
             context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT),
             submissions.listCommits());

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
@@ -13,6 +12,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Table;
@@ -39,6 +39,12 @@ final class ManagedJob implements StageTracker.Owner {
   /** The coordinators that may stop while they load a job, before the next one suspends it. */
   static final int UNFINISHED_RECOVERY_LIMIT = 3;
 
+  /** As above, for coordinators that stop while they collect a job's records or commit it. */
+  static final int STALLED_TERM_LIMIT = 8;
+
+  /** A job that sends this coordinator no record for so long is not what stops it later. */
+  static final Duration SUSPICION_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ManagedJob.class);
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -52,7 +58,14 @@ final class ManagedJob implements StageTracker.Owner {
 
   private volatile LifecycleState state;
   private volatile JobEntry entry;
+
+  /** The restarts of stages since one found more batches staged than every earlier restart. */
   private int reloadCount;
+
+  private long maximumStagedBatchCount;
+
+  /** Completes once a stop of this coordinator no longer counts against the job. */
+  private final CompletableFuture<Void> suspicionEnd = new CompletableFuture<>();
 
   /** Whether the stored registry may have an entry of this job, or of one that it replaced. */
   private volatile boolean mayBeRegistered;
@@ -76,6 +89,9 @@ final class ManagedJob implements StageTracker.Owner {
     this.state = state;
     this.mayBeRegistered = state == LifecycleState.LOADING;
     this.startNanos = context.tasks().getNanos();
+    if (state != LifecycleState.LOADING) {
+      suspicionEnd.complete(null);
+    }
   }
 
   /**
@@ -99,7 +115,11 @@ final class ManagedJob implements StageTracker.Owner {
   }
 
   private void scheduleChecks(BooleanSupplier isStopped, Runnable check) {
-    context.tasks().scheduleOnce(STATE_CHECK_INTERVAL, () -> context.tasks().scheduleRepeatedly(STATE_CHECK_INTERVAL, isStopped, check));
+    context
+        .tasks()
+        .scheduleOnce(
+            STATE_CHECK_INTERVAL,
+            () -> context.tasks().scheduleRepeatedly(STATE_CHECK_INTERVAL, isStopped, check));
   }
 
   /** Ends a job that passes its timeout, or is aborted in the store, while it is planned. */
@@ -107,9 +127,12 @@ final class ManagedJob implements StageTracker.Owner {
     Table table = Table.at(context.environment(), key.table());
     JobStateMachine stateMachine = new JobStateMachine(table, key.jobId());
     Optional<String> reason = entry.findExceededLimit(context.environment().clock().millis(), 0);
-    reason.ifPresent(text -> new JobOpener(table).abortUnopenedJob(key.jobId(), entry.optionsHash(), text));
+    reason.ifPresent(
+        text -> new JobOpener(table).abortUnopenedJob(key.jobId(), entry.optionsHash(), text));
     // The planner reports a commit, and refuses a submission whose options differ from the job's.
-    stateMachine.findState().map(JobStateMachine.Observation::state)
+    stateMachine
+        .findState()
+        .map(JobStateMachine.Observation::state)
         .filter(stored -> state == LifecycleState.OPENING && entry.hasOptionsOf(stored))
         .map(stored -> reason.map(stateMachine::abortJob).orElse(stored))
         .filter(stored -> stored.status() == JobState.Status.ABORTED)
@@ -123,7 +146,8 @@ final class ManagedJob implements StageTracker.Owner {
       if (state != LifecycleState.OPENING || (submission.shouldRestart() && !deregisterJob())) {
         return;
       }
-      QueryJobOpener.Result result = context.backend().openJob(submission, slotCount, () -> !state.isActive());
+      QueryJobOpener.Result result =
+          context.backend().openJob(submission, slotCount, () -> !state.isActive());
       warnings = result.warnings();
       Job job = result.opened().job();
       if (job == null) {
@@ -162,21 +186,41 @@ final class ManagedJob implements StageTracker.Owner {
     }
   }
 
+  /** Continues a predecessor's job. */
+  void adoptJob() {
+    int stalledTermCount = entry.stalledTermCount();
+    if (stalledTermCount >= STALLED_TERM_LIMIT) {
+      suspendJob(stalledTermCount, "ran it without progress");
+    } else {
+      entry = entry.withStalledTermCount(stalledTermCount + 1);
+      recoverJob();
+    }
+  }
+
+  CompletableFuture<Void> getSuspicionEnd() {
+    return suspicionEnd.copy();
+  }
+
+  private void suspendJob(int coordinatorCount, String activity) {
+    endWithFailure(
+        new Failure(
+            ErrorCode.FAILURE,
+            String.format(
+                Locale.ROOT,
+                "Job '%s' of table %s is suspended, because %d coordinators in a row stopped while they %s. Check their logs and heap size; 'stagewrite run' with this --job-id resumes the job",
+                key.jobId(),
+                key.table(),
+                coordinatorCount,
+                activity)));
+  }
+
   /**
    * Continues an existing job. The registry counts the try first, in case it stops this process.
    */
-  void recoverJob() {
+  private void recoverJob() {
     int recoveryCount = entry.unfinishedRecoveryCount();
     if (recoveryCount >= UNFINISHED_RECOVERY_LIMIT) {
-      endWithFailure(
-          new Failure(
-              ErrorCode.FAILURE,
-              String.format(
-                  Locale.ROOT,
-                  "Job '%s' of table %s is suspended, because %d coordinators in a row stopped while they loaded it. Check their logs and heap size; 'stagewrite run' with this --job-id resumes the job",
-                  key.jobId(),
-                  key.table(),
-                  recoveryCount)));
+      suspendJob(recoveryCount, "loaded it");
       return;
     }
     new OutageRetries(
@@ -229,11 +273,17 @@ final class ManagedJob implements StageTracker.Owner {
         progress.stagedBatchCount());
     context.runAsync(started.committer::prepareCommit);
     scheduleChecks(() -> !isUsing(started), () -> checkJob(started));
-scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
+    scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
     started.advanceStages();
   }
 
   private void checkJob(StageTracker current) {
+    if (current.hasNewRecord()
+        || (state == LifecycleState.RUNNING
+            && context.tasks().getNanos() - current.getLastReportNanos()
+                > SUSPICION_TIMEOUT.toNanos())) {
+      suspicionEnd.complete(null);
+    }
     if (abortIfOverLimit(current)) {
       return;
     }
@@ -283,6 +333,11 @@ scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
 
   @Override
   public synchronized void reloadJob(StageTracker current, JobState restartedState) {
+    long stagedBatchCount = isUsing(current) ? getProgress().stagedBatchCount() : 0;
+    if (stagedBatchCount > maximumStagedBatchCount) {
+      maximumStagedBatchCount = stagedBatchCount;
+      reloadCount = 0;
+    }
     if (isUsing(current) && ++reloadCount > RELOAD_LIMIT) {
       endWithFailure(
           new Failure(
@@ -291,7 +346,7 @@ scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
                   + key.jobId()
                   + "' stopped after "
                   + RELOAD_LIMIT
-                  + " restarts of stages whose exchange data was lost"));
+                  + " restarts of stages whose exchange data was lost, with no progress between them"));
     } else if (isUsing(current) && changeState(LifecycleState.LOADING, null)) {
       entry = current.updateEntry(entry).withSubmissions(List.of(), restartedState.planId());
       LOGGER.info("{} has a new plan or new generations", key.formatLogFields());
@@ -325,8 +380,9 @@ scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
                     throw StagewriteException.of(
                         ErrorCode.FAILURE, "Job '%s' has stopped", key.jobId());
                   }
-                }), () -> !isUsing(current));
-Runnable commit =
+                }),
+            () -> !isUsing(current));
+    Runnable commit =
         () -> {
           if (abortIfOverLimit(current)) {
             return;
@@ -439,6 +495,7 @@ Runnable commit =
     }
     if (!nextState.isActive()) {
       endLatch.countDown();
+      suspicionEnd.complete(null);
     }
     return true;
   }
@@ -461,14 +518,18 @@ Runnable commit =
   }
 
   /**
-   * Returns what a successor needs to continue the job. Without {@code submissionIds} it has no
-   * property that a standby of 0.2.0 refuses.
+   * Returns what a successor needs to continue the job. Unless the registry {@code
+   * hasSubmissionIds}, it has no property that a standby of 0.2.0 refuses.
    */
-  JobEntry createRegistryEntry(List<String> submissionIds) {
+  JobEntry createRegistryEntry(List<String> submissionIds, boolean hasSubmissionIds) {
     StageTracker current = tracker;
     JobEntry updated = current == null ? entry : current.updateEntry(entry);
     String planId = current == null ? updated.planId() : current.job.getPlanId();
-    return updated.withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId);
+    boolean isSuspect =
+        hasSubmissionIds && !suspicionEnd.isDone() && (current == null || !current.hasNewRecord());
+    return updated
+        .withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId)
+        .withStalledTermCount(isSuspect ? updated.stalledTermCount() : 0);
   }
 
   void countZombieWrite() {

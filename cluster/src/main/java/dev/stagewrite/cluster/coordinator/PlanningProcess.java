@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
@@ -89,6 +90,7 @@ final class PlanningProcess {
 
   /** Takes the scratch directory. */
   public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(FatalErrors::handleFailure);
     NativeLibraries.startLoading();
     Environment uncached = Environment.fromVariables(System.getenv());
     Environment environment = uncached.withStore(new RecordCache(uncached.store()));

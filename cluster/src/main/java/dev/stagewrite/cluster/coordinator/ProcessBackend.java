@@ -1,7 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.RecordCache;
@@ -21,8 +19,11 @@ import dev.stagewrite.query.inspect.QueryEvaluator;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,21 +39,31 @@ final class ProcessBackend implements JobBackend {
   private final Environment environment;
   private final RecordCache cache;
   private final CallableProcess.Limits limits;
+  private final Map<String, String> variables;
   private final Semaphore isolatedProcesses = new Semaphore(ISOLATED_PROCESS_LIMIT, true);
   private CallableProcess sharedProcess;
   private boolean isClosed;
 
-  ProcessBackend(Environment environment, RecordCache cache, CallableProcess.Limits limits) {
+  ProcessBackend(
+      Environment environment,
+      RecordCache cache,
+      CallableProcess.Limits limits,
+      Map<String, String> variables) {
+    this.variables = variables;
     this.cache = cache;
     this.environment = environment;
     this.limits = limits;
-    sharedProcess = new CallableProcess(PlanningProcess.class, limits);
+    sharedProcess = new CallableProcess(PlanningProcess.class, limits, variables);
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+  public QueryJobOpener.Result openJob(
+      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
     PlanningProcess.Opened opened =
-        sendRequest(new PlanningProcess.Open(submission, slotCount), PlanningProcess.Opened.class, isCancelled);
+        sendRequest(
+            new PlanningProcess.Open(submission, slotCount),
+            PlanningProcess.Opened.class,
+            isCancelled);
     cache.addRecords(opened.records());
     QueryRequest query = submission.query();
     Job job =
@@ -67,7 +78,8 @@ final class ProcessBackend implements JobBackend {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
-    return sendRequest(new PlanningProcess.Explain(request, slotCount), QueryExplanation.class, () -> false);
+    return sendRequest(
+        new PlanningProcess.Explain(request, slotCount), QueryExplanation.class, () -> false);
   }
 
   @Override
@@ -76,23 +88,32 @@ final class ProcessBackend implements JobBackend {
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
-QueryEvaluator evaluator = new QueryEvaluator() {
+  public void enableChecks(
+      Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
+    QueryEvaluator evaluator =
+        new QueryEvaluator() {
 
-  @Override
-  public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
-    return Stream.of(
-            sendRequest(
-                new PlanningProcess.RunLocally(request, sizeLimitBytes), QueryResult[].class, isCancelled))
-        .findAny();
+          @Override
+          public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+            return Stream.of(
+                    sendRequest(
+                        new PlanningProcess.RunLocally(request, sizeLimitBytes),
+                        QueryResult[].class,
+                        isCancelled))
+                .findAny();
+          }
+
+          @Override
+          public QueryResult readStagedRows(QueryRequest request) {
+            return sendRequest(
+                new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled);
+          }
+        };
+    CheckRunner.enableChecks(job, committer, evaluator, cluster);
   }
 
-  @Override
-  public QueryResult readStagedRows(QueryRequest request) {
-    return sendRequest(new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled); } };
-CheckRunner.enableChecks(job, committer, evaluator, cluster); }
-
-  private <T> T sendRequest(PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled) {
+  private <T> T sendRequest(
+      PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled) {
     try {
       try {
         return getSharedProcess().callHandler(request, resultType, isCancelled);
@@ -107,12 +128,15 @@ CheckRunner.enableChecks(job, committer, evaluator, cluster); }
     }
   }
 
-  private <T> T sendIsolatedRequest(PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled)
+  private <T> T sendIsolatedRequest(
+      PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled)
       throws InterruptedException {
     do {
-if (isCancelled.getAsBoolean()) { throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled"); }
-} while (!isolatedProcesses.tryAcquire(1, TimeUnit.SECONDS));
-    try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits)) {
+      if (isCancelled.getAsBoolean()) {
+        throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled");
+      }
+    } while (!isolatedProcesses.tryAcquire(1, TimeUnit.SECONDS));
+    try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits, variables)) {
       return process.callHandler(request, resultType, isCancelled);
     } catch (ProcessEndedException e) {
       throw new StagewriteException(
@@ -128,7 +152,7 @@ if (isCancelled.getAsBoolean()) { throw StagewriteException.of(ErrorCode.FAILURE
       throw StagewriteException.of(ErrorCode.FAILURE, "The coordinator is stopping");
     }
     if (sharedProcess.hasEnded()) {
-      sharedProcess = new CallableProcess(PlanningProcess.class, limits);
+      sharedProcess = new CallableProcess(PlanningProcess.class, limits, variables);
     }
     return sharedProcess;
   }

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
@@ -16,6 +15,7 @@ import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.query.warmup.WarmUp;
+import java.util.function.BooleanSupplier;
 
 /** Produces jobs from SQL queries. */
 final class QueryBackend implements JobBackend {
@@ -27,7 +27,8 @@ final class QueryBackend implements JobBackend {
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+  public QueryJobOpener.Result openJob(
+      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
     QueryRequest request = submission.query();
     return QueryJobOpener.openJob(
         environment,
@@ -54,7 +55,8 @@ final class QueryBackend implements JobBackend {
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
+  public void enableChecks(
+      Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
     CheckRunner.enableChecks(job, committer, new TableQuery(environment), cluster);
   }
 

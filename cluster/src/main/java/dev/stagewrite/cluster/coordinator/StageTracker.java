@@ -273,6 +273,10 @@ final class StageTracker implements JobListener {
     }
   }
 
+  boolean hasNewRecord() {
+    return schedule.getNewRecordCount() > 0;
+  }
+
   long getLastReportNanos() {
     return lastReportNanos;
   }

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.exchange;
 
+import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeStorage;
@@ -16,11 +17,11 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,14 +57,12 @@ public final class ExchangeCleaner implements AutoCloseable {
   private long resumptionTick = -1;
   private int suspensionTicks = MINIMUM_SUSPENSION_TICKS;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The task handles its failures.
   public ExchangeCleaner(
       Environment environment, ExchangeDirectory directory, WorkerAddress address) {
     this.environment = environment;
     this.directory = directory;
     this.address = address;
-    executor.scheduleWithFixedDelay(
-        this::checkStages, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    ThreadPools.scheduleRepeatedly(executor, Duration.ofMillis(TICK_MILLIS), this::checkStages);
   }
 
   /** Tells the workers to delete their files of a stage that was released (rule 15). */

@@ -41,8 +41,10 @@ final class WebSocketConnections {
               if (!isClosed.get()) {
                 eventLoop.runOnContext(
                     unused ->
-                        socket.writeBinaryMessage(
-                            Buffer.buffer(Json.encodeValue(requireNonNull(message)))));
+                        MessageEncoder.encodeMessage(
+                            requireNonNull(message),
+                            MESSAGE_LIMIT_BYTES,
+                            content -> socket.writeBinaryMessage(Buffer.buffer(content))));
               }
             });
     Runnable close =

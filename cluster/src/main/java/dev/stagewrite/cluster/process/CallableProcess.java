@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.process;
 
-import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ByteSizes;
@@ -21,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class CallableProcess implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long CANCELLATION_TIMEOUT_MILLIS = 3000;
-private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
+  private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private static final long REQUIRED_SCRATCH_BYTES = 256 << 20;
 
   private final Limits limits;
@@ -61,11 +61,12 @@ private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private record Message(long callId, @Nullable JsonNode value, @Nullable Failure failure) {}
 
   /** Starts {@code mainClass}, which must call {@link #serveCalls}. */
-  public CallableProcess(Class<?> mainClass, Limits limits) {
+  public CallableProcess(Class<?> mainClass, Limits limits, Map<String, String> variables) {
     this.limits = limits;
     process =
         new ChildProcess(
             List.of("-Xmx" + ((limits.memoryBytes() / 2) >> 20) + "m"),
+            variables,
             mainClass,
             List.of(),
             ScratchSpace.chooseRoot(ScratchDirectory.getDefaultRoot(), REQUIRED_SCRATCH_BYTES),
@@ -97,7 +98,10 @@ private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
                 }));
   }
 
-  /** Returns the handler's result, or throws its failure. A timeout is invalid input. The process is killed if the call continues for 3 s while {@code isCancelled} holds. */
+  /**
+   * Returns the handler's result, or throws its failure. A timeout is invalid input. The process is
+   * killed if the call continues for 3 s while {@code isCancelled} holds.
+   */
   public <T> T callHandler(Object request, Class<T> resultType, BooleanSupplier isCancelled)
       throws ProcessEndedException, InterruptedException {
     long callId = nextCallId.getAndIncrement();
@@ -118,7 +122,7 @@ private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private Message awaitResponse(CompletableFuture<Message> future, BooleanSupplier isCancelled)
       throws ProcessEndedException, InterruptedException {
     long cancelledMillis = 0;
-for (long waitedMillis = 0;
+    for (long waitedMillis = 0;
         waitedMillis < limits.timeout().toMillis();
         waitedMillis += POLL_INTERVAL_MILLIS) {
       try {
@@ -128,8 +132,10 @@ for (long waitedMillis = 0;
           killProcess("passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()));
         }
         cancelledMillis += isCancelled.getAsBoolean() ? POLL_INTERVAL_MILLIS : 0;
-if (cancelledMillis > CANCELLATION_TIMEOUT_MILLIS) { killProcess("was killed after the cancellation of a call"); }
-if (hasEnded()) {
+        if (cancelledMillis > CANCELLATION_TIMEOUT_MILLIS) {
+          killProcess("was killed after the cancellation of a call");
+        }
+        if (hasEnded()) {
           throw new ProcessEndedException(exitReason.join());
         }
       }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -25,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A JVM with this process's class path, options and environment variables. It exchanges lines of
- * JSON with a {@link ParentConnection} over its standard streams. Thread-safe.
+ * A JVM with this process's class path, options and environment, to which {@code variables} are
+ * added. It exchanges lines of JSON with a {@link ParentConnection} over its standard streams.
+ * Thread-safe.
  */
 public final class ChildProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChildProcess.class);
@@ -50,6 +52,7 @@ public final class ChildProcess implements AutoCloseable {
    */
   public <T> ChildProcess(
       List<String> jvmOptions,
+      Map<String, String> variables,
       Class<?> mainClass,
       List<String> arguments,
       Path scratchRoot,
@@ -74,6 +77,7 @@ public final class ChildProcess implements AutoCloseable {
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().putAll(variables);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     // Their options are among the input arguments.
     builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));

@@ -55,4 +55,11 @@ final class Delivery {
   StageSchedule getStage() {
     return requireNonNull(job).getStage(assignment.batchIndex());
   }
+
+  /** Returns whether its job expects a record from it. */
+  boolean isNeeded() {
+    return job != null
+        && assignment.kind() != Assignment.Kind.ZOMBIE
+        && job.isMissing(assignment.batchIndex());
+  }
 }

@@ -103,7 +103,8 @@ final class Dispatcher {
                   && !job.isRestarting
                   && job.share.slotCount > 0
                   && workers.contains(worker)
-                  && job.canRepeatOn(worker)) {
+                  && job.canRepeatOn(worker)
+                  && job.crashes.canRunOn(index, worker)) {
                 deliverAssignment(
                     job,
                     job.createRepeatedAssignment(index, ReplayCause.REDELIVERY),
@@ -186,9 +187,7 @@ final class Dispatcher {
           break;
         }
         JobSchedule job = delivery.job;
-        if (job != null
-            && (!job.canRepeatOn(target)
-                || job.hasAttemptOn(delivery.assignment.batchIndex(), target))) {
+        if (job != null && !job.canCopyTo(delivery.assignment.batchIndex(), target)) {
           break;
         }
         WorkerSession source = sources.remove();

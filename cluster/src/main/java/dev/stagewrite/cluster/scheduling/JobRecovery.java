@@ -63,7 +63,8 @@ final class JobRecovery {
     while (loadingStageCount == 0 && !queuedIndexes.isEmpty()) {
       int index = queuedIndexes.first();
       boolean needsAttempt = isLost(index) && job.needsAttempt(index);
-      if (needsAttempt && job.getStage(index).isBlockedOn(worker)) {
+      if (needsAttempt
+          && (job.getStage(index).isBlockedOn(worker) || !job.crashes.canRunOn(index, worker))) {
         break;
       }
       queuedIndexes.remove(index);

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,7 @@ public final class JobSchedule {
   final int priority;
   final JobListener listener;
   final FailureTracker failures = new FailureTracker();
+  final CrashTracker crashes = new CrashTracker();
   final JobRecovery recovery = new JobRecovery(this);
   final JobStatistics statistics = new JobStatistics();
   final RecordDistributor records = new RecordDistributor();
@@ -54,6 +56,10 @@ public final class JobSchedule {
   /** Whether a stage is being restarted, after which another schedule replaces this one. */
   boolean isRestarting;
 
+  /** Whether the job is failing, so that its batches must crash no further worker. */
+  boolean isStopping;
+
+  private final AtomicInteger newRecordCount = new AtomicInteger();
   private final InjectedFaults faults;
   private final Map<Integer, StageSchedule> stagesByStageIndex = new HashMap<>();
   private final NavigableMap<Integer, StageSchedule> stagesByFirstIndex = new TreeMap<>();
@@ -80,6 +86,19 @@ public final class JobSchedule {
     this.faults = faults;
     this.listener = listener;
     this.remainingZombieCount = faults.zombieCount();
+  }
+
+  /** Returns the records that were created for this schedule. Thread-safe. */
+  public int getNewRecordCount() {
+    return newRecordCount.get();
+  }
+
+  /**
+   * Counts a batch's first record. Earlier losses of workers have not stopped the job's progress.
+   */
+  void countNewRecord() {
+    newRecordCount.incrementAndGet();
+    crashes.resetConsecutiveLosses();
   }
 
   void openStage(OpenedStage opened, long nowNanos) {
@@ -116,8 +135,14 @@ public final class JobSchedule {
     return worker.acceptsBatchOf(this) && isCompatible(worker) && !failures.isAvoided(worker);
   }
 
+  /** Returns whether a running batch may move to {@code worker}, or be duplicated there. */
+  boolean canCopyTo(int index, WorkerSession worker) {
+    return canRepeatOn(worker) && !hasAttemptOn(index, worker) && crashes.canRunOn(index, worker);
+  }
+
   private boolean canAssignTo(WorkerSession worker, long nowNanos) {
     return !isRestarting
+        && !isStopping
         && !isCommitterBehind()
         && worker.acceptsBatchOf(this)
         && isCompatible(worker)
@@ -141,9 +166,13 @@ public final class JobSchedule {
     if (recomputation != null || !canAssignTo(worker, nowNanos)) {
       return recomputation;
     }
-    while (!retryQueue.isEmpty() && !failures.isAvoided(worker)) {
-      int index = retryQueue.remove();
-      if (needsAttempt(index)) {
+    for (Iterator<Integer> queued = retryQueue.iterator();
+        queued.hasNext() && !failures.isAvoided(worker); ) {
+      int index = queued.next();
+      if (!needsAttempt(index)) {
+        queued.remove();
+      } else if (crashes.canRunOn(index, worker)) {
+        queued.remove();
         return createRepeatedAssignment(index, ReplayCause.REDELIVERY);
       }
     }

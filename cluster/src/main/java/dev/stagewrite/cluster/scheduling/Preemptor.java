@@ -93,12 +93,23 @@ final class Preemptor {
   /** Each preemption quadruples the time that a batch may run, so that it eventually finishes. */
   private static boolean isPreemptible(Delivery delivery, long nowNanos) {
     int preemptionCount =
-        requireNonNull(delivery.job)
-            .share
-            .preemptionCounts
-            .getOrDefault(delivery.assignment.batchIndex(), 0);
+        isDuplicate(delivery)
+            ? 0
+            : requireNonNull(delivery.job)
+                .share
+                .preemptionCounts
+                .getOrDefault(delivery.assignment.batchIndex(), 0);
     return nowNanos - delivery.startedAtNanos
         >= STARVATION_TIMEOUT_NANOS << (2 * Math.min(MAXIMUM_EVICTION_COUNT, preemptionCount));
+  }
+
+  /** Returns whether an attempt of the same batch has computed for longer. */
+  private static boolean isDuplicate(Delivery delivery) {
+    return requireNonNull(delivery.job).getAttempts(delivery.assignment.batchIndex()).stream()
+        .anyMatch(
+            other ->
+                other.worker.isComputing(other)
+                    && other.startedAtNanos - delivery.startedAtNanos < 0);
   }
 
   private void preemptDelivery(JobSchedule job, Delivery victim, long nowNanos) {

@@ -150,6 +150,7 @@ final class ReportHandler {
       long nowNanos) {
     int batchIndex = delivery.assignment.batchIndex();
     delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
+    job.crashes.addSuccess(batchIndex);
     job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
     if (job.recovery.isLost(batchIndex)) {
       job.recovery.endLoss(batchIndex, true, nowNanos);
@@ -163,6 +164,7 @@ final class ReportHandler {
       }
       job.collectingCount.incrementAndGet();
       if (!wasAlreadyStaged) {
+        job.countNewRecord();
         job.statistics.addBatch(delivery, fragment, nowNanos);
         counters.addDuration(
             EventCounters.Timing.BATCH, Duration.ofNanos(nowNanos - delivery.startedAtNanos));

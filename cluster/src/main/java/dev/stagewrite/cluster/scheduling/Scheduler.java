@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.ReplayCause;
@@ -9,10 +11,12 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.query.exchange.StageCopies;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -298,6 +302,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
           && job.isMissing(delivery.assignment.batchIndex())) {
         delivery.job = job;
         delivery.isAdopted = true;
+        job.crashes.removeLoss(delivery);
         job.share.pendingCount += worker.isPending(delivery) ? 1 : 0;
         job.share.computingCount += worker.isComputing(delivery) ? 1 : 0;
         if (!worker.isUnresponsive) {
@@ -307,7 +312,42 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
   }
 
+  /** Counts the loss of a worker against the batches that it was running. */
+  private void countCrash(WorkerSession worker) {
+    List<Delivery> started =
+        worker.deliveries.values().stream()
+            .filter(delivery -> delivery.hasStarted && delivery.isNeeded())
+            .toList();
+    if (started.stream()
+        .noneMatch(
+            delivery ->
+                requireNonNull(delivery.job).crashes.countLosses(delivery.assignment.batchIndex())
+                    > 0)) {
+      dispatcher.jobs.forEach(job -> job.crashes.resetConsecutiveLosses());
+    }
+    for (Delivery delivery : started) {
+      JobSchedule job = requireNonNull(delivery.job);
+      int batchIndex = delivery.assignment.batchIndex();
+      if (job.crashes.addLoss(delivery)) {
+        job.listener.failJob(
+            new Failure(
+                ErrorCode.FAILURE,
+                String.format(
+                    Locale.ROOT,
+                    "Job '%s' stopped, because %d attempts of batch %d were lost with their workers, the last with worker %s. Check the workers' logs and memory limits; 'stagewrite run' with this --job-id resumes the job",
+                    job.plan.job().jobId(),
+                    job.crashes.countLosses(batchIndex),
+                    batchIndex,
+                    worker.name)));
+        job.isStopping = true;
+      }
+    }
+  }
+
   private void removeWorker(WorkerSession worker) {
+    if (!worker.isDraining) {
+      countCrash(worker);
+    }
     if (!worker.isDraining && !worker.isUnresponsive) {
       if (!worker.deliveries.isEmpty()) {
         LOGGER.warn(

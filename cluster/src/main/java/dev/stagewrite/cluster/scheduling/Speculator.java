@@ -115,7 +115,7 @@ final class Speculator {
     int index = attempt.assignment.batchIndex();
     boolean isLastAttempt = job.getAttempts(index).size() == CONCURRENT_ATTEMPT_LIMIT - 1;
     return dispatcher.workers.stream()
-        .filter(worker -> job.canRepeatOn(worker) && !job.hasAttemptOn(index, worker))
+        .filter(worker -> job.canCopyTo(index, worker))
         .min(
             Comparator.<WorkerSession, Boolean>comparing(
                     worker -> isLastAttempt && !job.failures.hasSucceeded(worker))

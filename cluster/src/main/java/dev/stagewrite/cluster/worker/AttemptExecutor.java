@@ -20,7 +20,8 @@ interface AttemptExecutor extends AutoCloseable {
    * @param filteringIds the attempts that run the query of a join filter, which takes no slot
    * @param loadedJobCount the jobs whose plan and engines are loaded
    */
-  record Usage(List<WorkerMessage.OutputSize> slotHolders, List<Long> filteringIds, int loadedJobCount) {}
+  record Usage(
+      List<WorkerMessage.OutputSize> slotHolders, List<Long> filteringIds, int loadedJobCount) {}
 
   /** Exactly one component is present. */
   record Event(

@@ -41,7 +41,7 @@ final class AttemptTask {
 
   private boolean isCancelled;
   private volatile @Nullable RunnableBatch fetchingBatch;
-private volatile @Nullable RunnableBatch computingBatch;
+  private volatile @Nullable RunnableBatch computingBatch;
   private @Nullable Runnable cancelAction;
   private @Nullable Thread waitingThread;
 
@@ -76,10 +76,11 @@ private volatile @Nullable RunnableBatch computingBatch;
   }
 
   boolean isEvaluatingJoinFilter() {
- RunnableBatch batch = fetchingBatch;
- return batch != null && batch.isEvaluatingJoinFilter(); }
+    RunnableBatch batch = fetchingBatch;
+    return batch != null && batch.isEvaluatingJoinFilter();
+  }
 
-/**
+  /**
    * Makes the attempt fail soon. A store request is never interrupted, because other attempts may
    * share it.
    */
@@ -191,8 +192,8 @@ private volatile @Nullable RunnableBatch computingBatch;
       heldFetchPermits = fetchPermits;
     }
     fetchingBatch = batch;
-batch.fetchInput();
-fetchingBatch = null;
+    batch.fetchInput();
+    fetchingBatch = null;
     releaseFetchPermits();
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.worker;
 
+import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.process.ParentConnection;
@@ -33,6 +34,7 @@ final class EngineProcess {
 
   /** Takes the scratch directory, then the result of {@link #toArguments}. */
   public static void main(String[] arguments) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler(FatalErrors::handleFailure);
     NativeLibraries.startLoading();
     WorkerSettings settings =
         new WorkerSettings(

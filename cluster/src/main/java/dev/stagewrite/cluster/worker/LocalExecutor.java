@@ -98,8 +98,11 @@ final class LocalExecutor implements AttemptExecutor {
   public synchronized Usage getUsage() {
     return new Usage(
         tasks.values().stream().flatMap(task -> task.findOutputSize().stream()).toList(),
-        tasks.entrySet().stream().filter(task -> task.getValue().isEvaluatingJoinFilter()).map(Map.Entry::getKey).toList(),
-resources.runners().countEntries());
+        tasks.entrySet().stream()
+            .filter(task -> task.getValue().isEvaluatingJoinFilter())
+            .map(Map.Entry::getKey)
+            .toList(),
+        resources.runners().countEntries());
   }
 
   @Override

@@ -59,6 +59,7 @@ final class ProcessExecutor implements AttemptExecutor {
 
   private final WorkerSettings settings;
   private final @Nullable ExchangeSettings exchange;
+  private final Map<String, String> variables;
   private final Consumer<Event> listener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -100,7 +101,7 @@ final class ProcessExecutor implements AttemptExecutor {
     private final ChildProcess process;
     private long lastEventTick = currentTick;
     private List<Long> filteringIds = List.of();
-private int loadedJobCount;
+    private int loadedJobCount;
     private boolean isKilled;
 
     Child(Optional<JobKey> suspect) {
@@ -108,6 +109,7 @@ private int loadedJobCount;
       process =
           new ChildProcess(
               List.of(),
+              variables,
               EngineProcess.class,
               EngineProcess.toArguments(settings, exchange),
               settings.scratchRoot(),
@@ -135,7 +137,11 @@ private int loadedJobCount;
   }
 
   ProcessExecutor(
-      WorkerSettings settings, @Nullable ExchangeSettings exchange, Consumer<Event> listener) {
+      WorkerSettings settings,
+      @Nullable ExchangeSettings exchange,
+      Map<String, String> variables,
+      Consumer<Event> listener) {
+    this.variables = variables;
     this.exchange = exchange;
     this.settings = settings;
     this.listener = listener;
@@ -231,7 +237,7 @@ private int loadedJobCount;
     Started started = event.started();
     if (usage != null) {
       child.loadedJobCount = usage.loadedJobCount();
-child.filteringIds = usage.filteringIds();
+      child.filteringIds = usage.filteringIds();
       usage
           .slotHolders()
           .forEach(
@@ -309,7 +315,8 @@ child.filteringIds = usage.filteringIds();
       for (Attempt attempt : running) {
         int timeoutTicks =
             hasOtherWork && !attempt.hasJobEnded ? SHARED_CANCELLATION_TICKS : CANCELLATION_TICKS;
-        if ((attempt.holdsSlot || child.filteringIds.contains(attempt.assignment.id())) && attempt.cancellationTick != null
+        if ((attempt.holdsSlot || child.filteringIds.contains(attempt.assignment.id()))
+            && attempt.cancellationTick != null
             && currentTick - attempt.cancellationTick > timeoutTicks) {
           LOGGER.warn(
               "{} ignores its cancellation; killing its engine process",
@@ -336,7 +343,7 @@ child.filteringIds = usage.filteringIds();
                     new WorkerMessage.OutputSize(attempt.assignment.id(), attempt.outputBytes))
             .toList(),
         children.values().stream().flatMap(child -> child.filteringIds.stream()).toList(),
-children.values().stream().mapToInt(child -> child.loadedJobCount).sum());
+        children.values().stream().mapToInt(child -> child.loadedJobCount).sum());
   }
 
   @Override

@@ -104,17 +104,19 @@ public final class Worker
    * with this process's environment variables.
    */
   public Worker(WorkerSettings settings) {
-    this(settings, (ExchangeSettings) null);
+    this(settings, (ExchangeSettings) null, Map.of());
   }
 
   /**
    * As {@link #Worker(WorkerSettings)}. Without {@code exchange}, all exchange data is replicated.
+   * {@code variables} are added to the environment.
    */
-  public Worker(WorkerSettings settings, @Nullable ExchangeSettings exchange) {
+  public Worker(
+      WorkerSettings settings, @Nullable ExchangeSettings exchange, Map<String, String> variables) {
     this(
         settings,
         exchange == null ? null : exchange.address().instanceId(),
-        (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, listener));
+        (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, variables, listener));
   }
 
   private Worker(

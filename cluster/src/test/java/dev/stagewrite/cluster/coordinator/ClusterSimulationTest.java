@@ -24,10 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the production coordinator, with its lease, jobs and scheduler, in seeded simulated time.
@@ -385,6 +387,68 @@ class ClusterSimulationTest {
     assertThat(progressByJobId.get("fatal").failure().message())
         .contains("'fatal'", "is suspended");
     assertPublishedOnce("harmless");
+  }
+
+  @Test
+  void suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading() {
+    startCluster(1, 0);
+    List.of("fatal", "harmless")
+        .forEach(jobId -> pollJob(createSubmission(jobId, 0).withSubmissionId(jobId), false));
+    Predicate<Coordinator> runsFatalJob =
+        coordinator ->
+            coordinator.getStatus().jobs().stream()
+                .map(JobStatus::progress)
+                .anyMatch(
+                    job ->
+                        job.key().jobId().equals("fatal")
+                            && job.phase() == JobProgress.Phase.RUNNING);
+    for (int termCount = 0; termCount < 12; termCount++) {
+      network.runUntil(
+          () -> countEndedJobs() > 0 || coordinators.keySet().stream().anyMatch(runsFatalJob),
+          TERMINATION_TIMEOUT);
+      network.runUntil(() -> false, Duration.ofSeconds(3));
+      coordinators.keySet().stream()
+          .filter(runsFatalJob)
+          .map(coordinators::get)
+          .toList()
+          .forEach(SimulatedNetwork.Node::killProcess);
+    }
+    network.runUntil(() -> false, Duration.ofSeconds(60));
+
+    assertThat(countEndedJobs()).isEqualTo(1);
+    assertThat(progressByJobId.get("fatal").failure().message())
+        .contains("'fatal'", "is suspended", "without progress");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void limitsOnlyRestartsWithoutProgress(boolean makesProgress) {
+    startCluster(1, 1);
+    pollJob(createSubmission(SimulatedBackend.CHAIN_JOB_ID, 0), false);
+    LongSupplier stagedCounter =
+        () ->
+            coordinators.keySet().stream()
+                .flatMap(coordinator -> coordinator.getStatus().jobs().stream())
+                .mapToLong(job -> job.progress().stagedBatchCount())
+                .sum();
+    for (int restartCount = 0; restartCount < 13; restartCount++) {
+      int stagedCount = 4 + (makesProgress ? restartCount : 0);
+      network.runUntil(
+          () -> countEndedJobs() == 1 || stagedCounter.getAsLong() >= stagedCount,
+          TERMINATION_TIMEOUT);
+      table.store.deleteObjects(
+          table.listPaths("_exchange/").stream().map(TestTable.LOCATION::resolve).toList());
+      network.runUntil(
+          () -> countEndedJobs() == 1 || stagedCounter.getAsLong() < 3, TERMINATION_TIMEOUT);
+    }
+    network.runUntil(() -> countEndedJobs() == 1, TERMINATION_TIMEOUT);
+
+    if (makesProgress) {
+      assertPublishedOnce(SimulatedBackend.CHAIN_JOB_ID);
+    } else {
+      assertThat(progressByJobId.get(SimulatedBackend.CHAIN_JOB_ID).failure().message())
+          .contains("10 restarts");
+    }
   }
 
   @Test

@@ -98,7 +98,8 @@ class LeaderLeaseTest {
                 0,
                 0,
                 List.of(),
-                null));
+                null,
+                0));
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.stagewrite.cluster.coordinator;
 
-import java.util.function.BooleanSupplier;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -42,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -54,6 +54,10 @@ import java.util.stream.IntStream;
 final class SimulatedBackend implements JobBackend {
   static final int RESULT_BATCH_COUNT = 5;
 
+  /** A job whose stages each have one batch, and read the stage before. */
+  static final String CHAIN_JOB_ID = "chain";
+
+  private static final int CHAIN_STAGE_COUNT = 30;
   private static final int RESERVED_BATCH_COUNT = 10_000;
 
   private final Environment environment;
@@ -120,7 +124,8 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public QueryJobOpener.Result openJob(JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+  public QueryJobOpener.Result openJob(
+      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
 
     JobOpener.Planner planner =
         head -> {
@@ -129,7 +134,7 @@ final class SimulatedBackend implements JobBackend {
               SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), WriteMode.APPEND, head),
               false,
               true,
-              drawStages(),
+              submission.query().jobId().equals(CHAIN_JOB_ID) ? createChain() : drawStages(),
               Json.MAPPER.createObjectNode(),
               Map.of(),
               Map.of());
@@ -144,6 +149,18 @@ final class SimulatedBackend implements JobBackend {
             ? opener.restartJob(jobId, options, planner)
             : opener.openDerivedJob(jobId, options, planner);
     return new QueryJobOpener.Result(opened, opened.isNew(), List.of());
+  }
+
+  private static List<StageDefinition> createChain() {
+    return IntStream.rangeClosed(0, CHAIN_STAGE_COUNT)
+        .mapToObj(
+            index ->
+                StageDefinition.ofFixed(
+                    Collections.nCopies(
+                        index == CHAIN_STAGE_COUNT ? RESULT_BATCH_COUNT : 1, Map.of()),
+                    index == 0 ? List.of() : List.of(index - 1),
+                    index == CHAIN_STAGE_COUNT))
+        .toList();
   }
 
   private List<StageDefinition> drawStages() {
@@ -236,7 +253,8 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public void enableChecks(Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {}
+  public void enableChecks(
+      Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {}
 
   @Override
   public void close() {}

@@ -134,7 +134,7 @@ public final class ClusterFixture implements AutoCloseable {
     Coordinator coordinator =
         planningLimits == null
             ? new Coordinator(createEnvironment(hook), settings)
-            : new Coordinator(createEnvironment(hook), settings, planningLimits);
+            : new Coordinator(createEnvironment(hook), settings, planningLimits, Map.of());
     CoordinatorServer server =
         new CoordinatorServer(
             coordinator,

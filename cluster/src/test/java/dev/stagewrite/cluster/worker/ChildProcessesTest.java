@@ -1,24 +1,24 @@
 package dev.stagewrite.cluster.worker;
 
-import dev.stagewrite.cluster.api.JobProgress;
-import dev.stagewrite.cluster.api.JobLimits;
-import dev.stagewrite.core.storage.Location;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.Map;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,11 +111,23 @@ class ChildProcessesTest {
     Worker worker = cluster.startWorkerWithProcesses(1);
     client = cluster.createClient();
     assertRunsJob("before_abort");
-    ProcessHandle engineProcess = ProcessHandle.current().children().filter(child -> child.info().commandLine().orElse("").contains("EngineProcess")).findAny().orElseThrow();
+    ProcessHandle engineProcess =
+        ProcessHandle.current()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("EngineProcess"))
+            .findAny()
+            .orElseThrow();
     waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
-    client.submitJob(JobSubmission.of(QueryRequest.of("job", cluster.getWarehouse().resolve("endless"),
-        "SELECT id FROM events JOIN (SELECT " + ENDLESS_CALL.formatted("id") + " AS customer FROM customers) USING (customer)",
-        Map.of("events", getInputLocations(20), "customers", getInputLocations(1))).withBatchSizeBytes(0L)));
+    client.submitJob(
+        JobSubmission.of(
+            QueryRequest.of(
+                    "job",
+                    cluster.getWarehouse().resolve("endless"),
+                    "SELECT id FROM events JOIN (SELECT "
+                        + ENDLESS_CALL.formatted("id")
+                        + " AS customer FROM customers) USING (customer)",
+                    Map.of("events", getInputLocations(20), "customers", getInputLocations(1)))
+                .withBatchSizeBytes(0L)));
     waitUntil(() -> worker.getStatus().loadedJobCount() == 1);
     Duration startCpuDuration = getCpuDuration(engineProcess);
     waitUntil(() -> getCpuDuration(engineProcess).minus(startCpuDuration).toSeconds() >= 3);
@@ -134,18 +146,23 @@ class ChildProcessesTest {
     return process.info().totalCpuDuration().orElseThrow();
   }
 
-  
-
   @Test
   void timeoutStopsPlanning() {
     cluster.usePlanningProcess(new CallableProcess.Limits(1_000_000_000, Duration.ofHours(1)));
     cluster.startCoordinator();
-    
-    CompletableFuture<JobProgress> outcome = cluster.startJob(JobSubmission.of(createRequest("endless", ENDLESS_CALL, "0")).withLimits(new JobLimits(2000L, null)));
+
+    CompletableFuture<JobProgress> outcome =
+        cluster.startJob(
+            JobSubmission.of(createRequest("endless", ENDLESS_CALL, "0"))
+                .withLimits(new JobLimits(2000L, null)));
 
     waitUntil(outcome::isDone);
 
     assertThatThrownBy(outcome::join).hasMessageContaining("--timeout of 2 s");
-    waitUntil(() -> Thread.getAllStackTraces().values().stream().flatMap(Stream::of).noneMatch(frame -> frame.getMethodName().equals("callHandler")));
+    waitUntil(
+        () ->
+            Thread.getAllStackTraces().values().stream()
+                .flatMap(Stream::of)
+                .noneMatch(frame -> frame.getMethodName().equals("callHandler")));
   }
 }

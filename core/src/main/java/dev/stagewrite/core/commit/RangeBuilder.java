@@ -1,5 +1,6 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
@@ -56,6 +57,9 @@ final class RangeBuilder {
   private StagedTotals totals = StagedTotals.ZERO;
   private volatile long bufferedBytes;
 
+  /** A failed encoding may have taken some of its entries, so no later call may succeed. */
+  private @Nullable Throwable encodingFailure;
+
   /**
    * Creates the builder of {@code range}.
    *
@@ -75,6 +79,7 @@ final class RangeBuilder {
 
   /** Adds a fragment unless its batch was added before, and returns whether it did. */
   synchronized boolean addFragment(Fragment fragment) {
+    checkEncoding();
     int offset = fragment.batchIndex() - range.firstBatchIndex();
     if (addedOffsets.get(offset)) {
       return false;
@@ -92,7 +97,7 @@ final class RangeBuilder {
         addBufferedBytes(
             (long) entries.size() * BUFFERED_FILE_BYTES + columnCount * BUFFERED_COLUMN_BYTES);
       } else {
-        entries.forEach(this::encodeEntry);
+        runEncoding(() -> entries.forEach(this::encodeEntry));
         addBufferedBytes(
             (long) entries.size() * ENCODED_FILE_BYTES + columnCount * ENCODED_COLUMN_BYTES);
       }
@@ -124,16 +129,41 @@ final class RangeBuilder {
 
   /** Finishes manifests for all buffered entries. */
   synchronized void flushEntries() {
-    if (!unsortedEntries.isEmpty()) {
-      encodeInPartitionOrder();
-    }
-    finishManifest();
+    runEncoding(
+        () -> {
+          if (!unsortedEntries.isEmpty()) {
+            encodeInPartitionOrder();
+          }
+          finishManifest();
+        });
     addBufferedBytes(-bufferedBytes);
   }
 
   /** Returns an estimate of the heap that {@link #flushEntries} would release. */
   long getBufferedBytes() {
     return bufferedBytes;
+  }
+
+  private void runEncoding(Runnable encoding) {
+    checkEncoding();
+    try {
+      encoding.run();
+    } catch (RuntimeException | Error e) {
+      encodingFailure = e;
+    }
+    checkEncoding();
+  }
+
+  private void checkEncoding() {
+    if (encodingFailure != null) {
+      throw new StagewriteException(
+          StagewriteException.getCodeOf(encodingFailure),
+          "Cannot encode a manifest of job '"
+              + job.getId()
+              + "': "
+              + StagewriteException.describeFailure(encodingFailure),
+          encodingFailure);
+    }
   }
 
   private void encodeInPartitionOrder() {

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Reads a job's stage records, range records and fragment records by key. It writes nothing. */
 public final class StagingReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingReader.class);
-  private static final int REQUEST_CONCURRENCY = 1024;
+  private static final int REQUEST_CONCURRENCY = 256;
 
   /** Bounds the stored size of the fragment records that are in memory at one time. */
   private static final int RECORD_BUDGET_BYTES = 16 << 20;

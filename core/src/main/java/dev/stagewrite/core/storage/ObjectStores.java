@@ -14,6 +14,9 @@ public final class ObjectStores {
   /** If set, the comma-separated locations outside which every request is refused. */
   public static final String ALLOWED_LOCATIONS_VARIABLE = "STAGEWRITE_ALLOWED_LOCATIONS";
 
+  /** The entry of {@link #ALLOWED_LOCATIONS_VARIABLE} that allows every bucket. */
+  public static final String ALL_BUCKETS = "s3://";
+
   private ObjectStores() {}
 
   /**
@@ -25,19 +28,26 @@ public final class ObjectStores {
 
   /** As above, with other credentials for the prefixes of {@code routes}. */
   public static ObjectStore fromVariables(Map<String, String> variables, CredentialRoutes routes) {
-    List<Location> allowedLocations =
+    List<String> entries =
         Stream.of(variables.getOrDefault(ALLOWED_LOCATIONS_VARIABLE, "").split(","))
             .map(String::strip)
             .filter(text -> !text.isEmpty())
-            .map(Location::parse)
             .toList();
-    if (allowedLocations.isEmpty() && variables.containsKey(ALLOWED_LOCATIONS_VARIABLE)) {
+    if (entries.isEmpty() && variables.containsKey(ALLOWED_LOCATIONS_VARIABLE)) {
       throw StagewriteException.ofInvalidInput(
-          "%s is set but names no location. To allow every location, unset it",
+          "%s is set but names no location. To allow every location, set it to 's3://,/'",
           ALLOWED_LOCATIONS_VARIABLE);
     }
     ObjectStore store = createUnrestrictedStore(variables, routes);
-    return allowedLocations.isEmpty() ? store : new RestrictedObjectStore(store, allowedLocations);
+    return entries.isEmpty()
+        ? store
+        : new RestrictedObjectStore(
+            store,
+            entries.stream()
+                .filter(entry -> !entry.equals(ALL_BUCKETS))
+                .map(Location::parse)
+                .toList(),
+            entries.contains(ALL_BUCKETS));
   }
 
   /** As {@link #fromVariables}, for a node's own locations: it ignores the allowed locations. */

@@ -19,8 +19,11 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
 
   private final ObjectStore delegate;
   private final List<Location> allowedLocations;
+  private final boolean allowsAllBuckets;
 
-  RestrictedObjectStore(ObjectStore delegate, List<Location> allowedLocations) {
+  RestrictedObjectStore(
+      ObjectStore delegate, List<Location> allowedLocations, boolean allowsAllBuckets) {
+    this.allowsAllBuckets = allowsAllBuckets;
     this.delegate = delegate;
     this.allowedLocations =
         allowedLocations.stream().map(RestrictedObjectStore::resolveLinks).toList();
@@ -45,12 +48,15 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
   }
 
   private void checkAllowed(Location location) {
+    if (allowsAllBuckets && !location.isLocal()) {
+      return;
+    }
     Location target = resolveLinks(location);
     if (PARENT_SEGMENT.matcher(location.uri()).find()
         || allowedLocations.stream()
             .noneMatch(
                 allowed -> allowed.equals(target) || allowed.relativize(target).isPresent())) {
-      throw new LocationNotAllowedException(location, allowedLocations);
+      throw new LocationNotAllowedException(location, allowedLocations, allowsAllBuckets);
     }
   }
 

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
  * A new directory in this process's {@link ScratchSpace}. Closing deletes it, and is idempotent.
  */
 public final class ScratchDirectory implements AutoCloseable {
+  private static final long REQUIRED_SPACE_BYTES = 64 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(ScratchDirectory.class);
   private final ScratchSpace space;
   private final Path path;
@@ -33,6 +34,13 @@ public final class ScratchDirectory implements AutoCloseable {
   /** Returns the default parent of scratch directories. */
   public static Path getDefaultRoot() {
     return Path.of(System.getProperty("java.io.tmpdir"));
+  }
+
+  /**
+   * Returns the default root, or one in memory if that is full. Planning and checks write little.
+   */
+  public static Path chooseDefaultRoot() {
+    return ScratchSpace.chooseRoot(getDefaultRoot(), REQUIRED_SPACE_BYTES);
   }
 
   public Path getPath() {

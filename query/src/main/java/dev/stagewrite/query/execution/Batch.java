@@ -115,9 +115,12 @@ public final class Batch implements RunnableBatch {
     }
   }
 
-  @Override public boolean isEvaluatingJoinFilter() { return runner.getFetcher().isEvaluatingJoinFilter(); }
+  @Override
+  public boolean isEvaluatingJoinFilter() {
+    return runner.getFetcher().isEvaluatingJoinFilter();
+  }
 
-private void fetchSources() {
+  private void fetchSources() {
     List<Supplier<BatchSource>> fetches = new ArrayList<>();
     task.getStage().sources().forEach(source -> fetches.add(() -> fetchSource(source)));
     Integer buildStage = task.decision().keyFilterStage();

@@ -1,34 +1,30 @@
 package dev.stagewrite.query.execution;
 
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.plan.JoinFilter;
 import dev.stagewrite.query.predicate.InputFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the keys of a join's other side into filters of a scan, once in a process. Thread-safe. */
 final class JoinFilterEvaluator {
   /** More keys than this are described by their range. */
   private static final int MAXIMUM_LISTED_COUNT = 400;
 
-  private static final long POLL_INTERVAL_MILLIS = 50;
-
   private final EnginePool engines;
   private final Executor executor;
-private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger callCount = new AtomicInteger();
   private final Map<JoinFilter, Evaluation> evaluations = new HashMap<>();
 
   /** One run of a filter's query, which continues while any attempt waits for it. */
@@ -83,7 +79,8 @@ private final AtomicInteger callCount = new AtomicInteger();
    * {@code filter}. The wait ends when {@code checkCancellation} throws.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // completeAsync returns its receiver.
-List<InputFilter> evaluateFilter(JoinFilter filter, List<BatchSource> sources, Runnable checkCancellation) {
+  List<InputFilter> evaluateFilter(
+      JoinFilter filter, List<BatchSource> sources, Runnable checkCancellation) {
     Evaluation evaluation = addWaiter(filter);
     try {
       if (evaluation.isStarted.compareAndSet(false, true)) {
@@ -93,13 +90,7 @@ List<InputFilter> evaluateFilter(JoinFilter filter, List<BatchSource> sources, R
           evaluation.result.completeExceptionally(e);
         }
       }
-      while (!evaluation.result.isDone()) {
-        checkCancellation.run();
-        evaluation.result.copy().completeOnTimeout(List.of(), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS).join();
-      }
-      return evaluation.result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      return CancellableWait.awaitResult(evaluation.result, checkCancellation);
     } finally {
       if (removeWaiter(filter, evaluation)) {
         evaluation.cancelQuery();

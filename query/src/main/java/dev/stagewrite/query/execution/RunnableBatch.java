@@ -20,9 +20,11 @@ public interface RunnableBatch extends AutoCloseable {
   void fetchInput();
 
   /** Returns whether the fetch phase may be waiting for the query of a join filter. Thread-safe. */
-default boolean isEvaluatingJoinFilter() { return false; }
+  default boolean isEvaluatingJoinFilter() {
+    return false;
+  }
 
-/** Computes, in a slot. */
+  /** Computes, in a slot. */
   void computeResult();
 
   /** Returns the record that won; empty if the job has ended. */

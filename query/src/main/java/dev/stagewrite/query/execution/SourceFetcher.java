@@ -71,7 +71,8 @@ final class SourceFetcher implements AutoCloseable {
     this.sortHeapBytes = sortHeapBytes;
     Job job = stages.getJob();
     this.stages = stages;
-    this.joinFilters = new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
+    this.joinFilters =
+        new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
     this.plan = stages.getPlan();
     this.scratchSpace = scratchSpace;
     this.inputFetcher =
@@ -80,9 +81,11 @@ final class SourceFetcher implements AutoCloseable {
     this.parquetExchange = new ParquetExchange(job);
   }
 
-  boolean isEvaluatingJoinFilter() { return joinFilters.isEvaluating(); }
+  boolean isEvaluatingJoinFilter() {
+    return joinFilters.isEvaluating();
+  }
 
-/** Returns a WHOLE source, which the caller must not close. */
+  /** Returns a WHOLE source, which the caller must not close. */
   BatchSource fetchShared(StageSource source, Runnable checkCancellation) {
     return sharedSources
         .computeIfAbsent(source, unused -> new SharedSource())
@@ -119,9 +122,8 @@ final class SourceFetcher implements AutoCloseable {
       filters.addAll(
           joinFilters.evaluateFilter(
               filter,
-              filter.sources().stream()
-                  .map(keys -> fetchShared(keys, checkCancellation))
-                  .toList(), checkCancellation));
+              filter.sources().stream().map(keys -> fetchShared(keys, checkCancellation)).toList(),
+              checkCancellation));
     }
     return new SplitScan(
         inputFetcher,

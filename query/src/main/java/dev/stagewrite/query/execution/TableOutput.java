@@ -16,6 +16,7 @@ import dev.stagewrite.query.sink.ResultWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -29,7 +30,7 @@ final class TableOutput implements BatchSink {
   private static final int MAXIMUM_WAITING_FILE_COUNT = 256;
 
   /** The heap that the uploads beside this process's running queries may retain, in KiB. */
-  private static final Semaphore BACKGROUND_KIBIBYTES =
+  static final Semaphore BACKGROUND_KIBIBYTES =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / 1024));
 
   private static final int FILE_OVERHEAD_KIBIBYTES = 32;
@@ -122,7 +123,11 @@ final class TableOutput implements BatchSink {
     int kibibytes = (int) (waitingBytes / 1024) + FILE_OVERHEAD_KIBIBYTES * files.size();
     clearWaitingFiles();
     if (!BACKGROUND_KIBIBYTES.tryAcquire(kibibytes)) {
-      putFiles(files);
+      // A store request is never interrupted, and must not keep a cancelled attempt in its slot.
+      CancellableWait.awaitResult(
+          CompletableFuture.runAsync(
+              () -> putFiles(files), job.getTable().getEnvironment().parallelism().executor()),
+          checkCancellation);
       return;
     }
     backgroundUploads.add(

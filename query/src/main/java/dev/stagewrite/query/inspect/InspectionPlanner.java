@@ -36,7 +36,7 @@ public final class InspectionPlanner {
       return VerificationBatch.defineJob(
           version, Objects.requireNonNull(request.inspection()), slotCount);
     }
-    try (Engine engine = version.getSession().openEngine(ScratchDirectory.getDefaultRoot(), 1)) {
+    try (Engine engine = version.getSession().openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
       String sql = SelectStatement.parse(engine, request.sql()).sql();
       Map<String, InputSource> sources = version.openSources(engine, sql, request.sql());
       List<Column> columns =

@@ -194,7 +194,7 @@ final class LocalQuery {
 
   private QueryResult readColumns(
       List<PinnedInput> inputs, Map<String, Set<String>> columns, int rowLimit) {
-    InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.getDefaultRoot());
+    InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.chooseDefaultRoot());
     List<FetchedInput> copies = new ArrayList<>();
     try {
       for (PinnedInput input : inputs) {

@@ -107,7 +107,7 @@ public final class TableQuery implements QueryEvaluator {
     // A planning process is killed at twice its heap, so the engine must spill before that.
     try (Engine engine =
         session.openEngine(
-            EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot())
+            EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot())
                 .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
       Map<String, InputSource> sources = version.openSources(engine, request.sql(), request.sql());
       return new LocalQuery(environment, engine, request.sql(), sources)
@@ -140,9 +140,9 @@ public final class TableQuery implements QueryEvaluator {
                 .listStagedFiles().stream()
                     .map(file -> new InputFile(file.location(), file.sizeBytes(), null))
                     .toList());
-    try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);
+    try (Engine engine = new Engine(ScratchDirectory.chooseDefaultRoot(), 1);
         FetchedInput rows =
-            new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
+            new InputFetcher(environment, ScratchDirectory.chooseDefaultRoot())
                 .fetchInput(input, input.listColumnNames())) {
       return QueryResult.read(
           engine,

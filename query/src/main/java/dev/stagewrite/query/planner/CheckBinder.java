@@ -9,6 +9,7 @@ import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.Session;
@@ -62,7 +63,7 @@ public final class CheckBinder {
       schemas.putIfAbsent(
           BASE_NAME, toColumns(head.map(found -> found.metadata().schema()).orElse(schema)));
       formerNames.forEach(name -> schemas.putIfAbsent(name, toColumns(schema)));
-      try (Engine engine = session.openEngine(PlanningEngineCache.chooseScratchRoot(), 1)) {
+      try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
         SelectStatement statement = SelectStatement.parse(engine, check);
         new BoundQuery(
                 engine,

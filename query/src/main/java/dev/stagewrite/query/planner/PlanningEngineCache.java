@@ -2,7 +2,6 @@ package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.plan.Session;
 import java.nio.file.Path;
@@ -15,16 +14,11 @@ import org.jspecify.annotations.Nullable;
  * is almost half of planning. Thread-safe.
  */
 public final class PlanningEngineCache implements AutoCloseable {
-  private static final long REQUIRED_SCRATCH_BYTES = 64 << 20;
+
   private @Nullable IdleEngine idleEngine;
   private boolean isClosed;
 
   private record IdleEngine(Engine engine, String timeZone, Path scratchRoot) {}
-
-  /** Planning writes only small files, so a full disk need not fail every job of a cluster. */
-  static Path chooseScratchRoot() {
-    return ScratchSpace.chooseRoot(ScratchDirectory.getDefaultRoot(), REQUIRED_SCRATCH_BYTES);
-  }
 
   /** Returns a cache that keeps no engine, and need not be closed. */
   static PlanningEngineCache createDisabled() {
@@ -38,7 +32,7 @@ public final class PlanningEngineCache implements AutoCloseable {
    * no tables.
    */
   <T> T useEngine(Session session, Collection<String> tableNames, Function<Engine, T> planning) {
-    Path scratchRoot = chooseScratchRoot();
+    Path scratchRoot = ScratchDirectory.chooseDefaultRoot();
     Engine cachedEngine = takeEngine(session.timeZone(), scratchRoot);
     Engine engine = cachedEngine != null ? cachedEngine : session.openEngine(scratchRoot, 1);
     IdleEngine surplus = new IdleEngine(engine, session.timeZone(), scratchRoot);

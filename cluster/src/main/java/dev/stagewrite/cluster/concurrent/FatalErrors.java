@@ -1,0 +1,29 @@
+package dev.stagewrite.cluster.concurrent;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a process that may have lost a task, so that it cannot look healthy while it does nothing.
+ */
+public final class FatalErrors {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FatalErrors.class);
+
+  private FatalErrors() {}
+
+  /**
+   * A default uncaught exception handler. It halts on any {@link Error} but a stack overflow, which
+   * a request's input can cause.
+   */
+  public static void handleFailure(Thread thread, Throwable failure) {
+    boolean isFatal = failure instanceof Error && !(failure instanceof StackOverflowError);
+    try {
+      LOGGER.error("thread={} failed{}", thread.getName(), isFatal ? "; exiting" : "", failure);
+    } finally {
+      if (isFatal) {
+        // Shutdown hooks need new threads.
+        Runtime.getRuntime().halt(1);
+      }
+    }
+  }
+}
