@@ -72,6 +72,7 @@ public final class Committer {
   private volatile VersionChecker checker = this::refuseChecks;
   private volatile List<String> jobChecks;
   private volatile boolean isCancelled;
+  private volatile @Nullable AddedManifests statedManifests;
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -241,7 +242,8 @@ public final class Committer {
     if (job.getPlan().mode().isRewrite()) {
       checkConflicts(ranges, base, job.getPlan().baseVersion());
     }
-    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
+    VersionBuilder.Candidate candidate =
+        VersionBuilder.buildVersion(job, ranges, AddedManifests.inheritId(job, ranges), base);
     StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return writeProposal(candidate, base);
   }
@@ -311,6 +313,7 @@ public final class Committer {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' only reads its table, and cannot be committed", job.getId());
     }
+    statedManifests = null;
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
       if (prepared != null && !listChecks(prepared.head()).isEmpty()) {
         // A failed check would be repeated on a fresh head.
@@ -399,7 +402,8 @@ public final class Committer {
         Collections.nCopies(
             collector.countRanges(),
             new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
-    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
+    VersionBuilder.Candidate candidate =
+        VersionBuilder.buildVersion(job, ranges, AddedManifests.inheritId(job, ranges), base);
     int sizeBytes =
         candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
     LOGGER.debug(
@@ -425,7 +429,8 @@ public final class Committer {
       List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
     timer.endPhase("read");
     checkConflicts(ranges, base, baseVersion);
-    VersionBuilder.Candidate candidate = VersionBuilder.buildVersion(job, ranges, base);
+    VersionBuilder.Candidate candidate =
+        VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base);
     List<Runnable> requests = listRequests(candidate);
     TableHead head = base.head();
     if (head != null && !head.hasPointerRecord()) {
@@ -450,6 +455,21 @@ public final class Committer {
           job.getId());
     }
     return candidate;
+  }
+
+  /** The copies for a catalog are written once, so that a retry after a rival's commit is short. */
+  private AddedManifests chooseManifests(List<RangeRecord> ranges) {
+    if (!table.isInCatalog()) {
+      return AddedManifests.inheritId(job, ranges);
+    }
+    AddedManifests manifests = statedManifests;
+    if (manifests == null) {
+      StagingReader.getSmallRequestParallelism(job)
+          .forEach(collector.getPendingRequests(), Runnable::run);
+      manifests = AddedManifests.inheritId(job, ranges).writeStatedIds(job);
+      statedManifests = manifests;
+    }
+    return manifests;
   }
 
   /** Another engine's orphan cleaner can delete a staged file at any time before the commit. */

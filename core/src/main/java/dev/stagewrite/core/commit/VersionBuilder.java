@@ -57,7 +57,8 @@ final class VersionBuilder {
    * Builds a candidate or throws {@link ErrorCode#CONFLICT}. It sends requests only for a job that
    * removes some files or merges manifests, or whose table is in a catalog.
    */
-  static Candidate buildVersion(Job job, List<RangeRecord> ranges, CommitBase base) {
+  static Candidate buildVersion(
+      Job job, List<RangeRecord> ranges, AddedManifests added, CommitBase base) {
     Table table = job.getTable();
     TableHead head = base.head();
     Schema schema =
@@ -72,7 +73,7 @@ final class VersionBuilder {
     FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());
 
     long version = editor.getNextSequenceNumber();
-    long snapshotId = table.getEnvironment().random().nextLong(1, Long.MAX_VALUE);
+    long snapshotId = added.snapshotId();
     List<FileRemover.Result> rewrites =
         remover.rewriteManifests(base.parentManifests(), snapshotId, version);
     ManifestMerger.Result inherited =
@@ -86,8 +87,7 @@ final class VersionBuilder {
     List<ManifestDescriptor> manifests =
         editor.assignRowIds(
             Stream.concat(
-                    ranges.stream()
-                        .flatMap(range -> range.manifests().stream())
+                    added.manifests().stream()
                         .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
                     inherited.manifests().stream())
                 .toList());
@@ -126,8 +126,13 @@ final class VersionBuilder {
 
     summarizeDeleteFiles(deleteManifests, summary);
 
+    // The candidates of one commit to a catalog share their snapshot id.
+    String suffix = table.isInCatalog() ? "-" + table.getEnvironment().generateUuid() : "";
     Location manifestList =
-        table.getLayout().getManifestPrefix(job.getId()).resolve("snap-" + snapshotId + ".avro");
+        table
+            .getLayout()
+            .getManifestPrefix(job.getId())
+            .resolve("snap-" + snapshotId + suffix + ".avro");
     editor.setDefinition(schema, job.getSpec());
     JsonNode sortOrder = job.getPlan().definition().sortOrderJson();
     if (sortOrder != null) {

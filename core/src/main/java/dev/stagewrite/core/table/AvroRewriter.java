@@ -34,6 +34,11 @@ public final class AvroRewriter {
         });
   }
 
+  /** Returns a manifest in which every entry has {@code snapshotId}. */
+  public static byte[] setSnapshotId(byte[] content, long snapshotId) {
+    return rewriteRecords(content, Map.of(), entry -> entry.put("snapshot_id", snapshotId));
+  }
+
   /** Returns the paths that {@link #relocateManifest} would replace. */
   public static List<String> listFilePaths(byte[] content) {
     List<String> paths = new ArrayList<>();

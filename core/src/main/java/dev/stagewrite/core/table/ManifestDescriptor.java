@@ -99,6 +99,26 @@ public record ManifestDescriptor(
         originalPath);
   }
 
+  /** Describes a copy of this manifest. */
+  public ManifestDescriptor withFile(Location newLocation, long newSizeBytes) {
+    return new ManifestDescriptor(
+        newLocation,
+        newSizeBytes,
+        specId,
+        sequenceNumber,
+        minimumSequenceNumber,
+        snapshotId,
+        addedFileCount,
+        existingFileCount,
+        deletedFileCount,
+        addedRowCount,
+        existingRowCount,
+        deletedRowCount,
+        partitions,
+        firstRowId,
+        null);
+  }
+
   /** Returns this manifest with row ids from {@code newFirstRowId}. */
   ManifestDescriptor assignRowIds(long newFirstRowId) {
     return new ManifestDescriptor(

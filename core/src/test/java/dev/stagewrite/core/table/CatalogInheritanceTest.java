@@ -18,18 +18,26 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
@@ -279,5 +287,35 @@ class CatalogInheritanceTest {
         .stream()
         .map(ManifestFile::path)
         .toList();
+  }
+
+  @Test
+  void addedEntriesStateTheirSnapshotIdAlsoAfterLostRace() throws IOException {
+    fixture.commitJob("base", APPEND, "a");
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b", "c", "d"));
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            engine.appendRow("e");
+          }
+          return handler.get();
+        };
+    committer.commitJob();
+    new GarbageCollector(fixture.table).collectTable(false);
+
+    Snapshot snapshot = fixture.table.loadHead().getSnapshot(null);
+    List<Object> statedIds = new ArrayList<>();
+    for (ManifestDescriptor manifest : SnapshotFiles.readManifestList(fixture.store, snapshot)) {
+      try (DataFileStream<GenericRecord> entries =
+          new DataFileStream<>(
+              new ByteArrayInputStream(fixture.store.readObject(manifest.location())),
+              new GenericDatumReader<>())) {
+        entries.forEach(entry -> statedIds.add(entry.get("snapshot_id")));
+      }
+    }
+    assertThat(statedIds).doesNotContainNull();
+    assertThat(Collections.frequency(statedIds, snapshot.snapshotId())).isEqualTo(3);
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c", "d", "e");
   }
 }
