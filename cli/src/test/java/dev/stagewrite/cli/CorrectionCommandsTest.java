@@ -3,11 +3,16 @@ package dev.stagewrite.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -87,5 +92,42 @@ class CorrectionCommandsTest {
                         Stream.of(arguments),
                         Stream.of("--table=" + directory.resolve(tableName), "--output=json"))
                     .toArray(String[]::new)));
+  }
+
+  @Test
+  void listsFilesOfVersionBeforePartitionColumnWasWidened() {
+    runCommand("t", "run", "--sql=SELECT 7 AS night", "--partition-by=night");
+    runCommand("t", "run", "--sql=SELECT 8::BIGINT AS night", "--mode=append", "--job-id=second");
+
+    assertThat(runCommand("t", "files", "--version=1").findValuesAsText("partition"))
+        .containsExactly("night=7");
+    runCommand("t", "run", "--sql=SELECT 'x' AS night", "--partition-by=night");
+    assertThat(runCommand("t", "files", "--version=2").findValuesAsText("partition"))
+        .containsExactlyInAnyOrder("night_1000=7", "night_1000=8");
+  }
+
+  @Test
+  void rollbackRestoresLayoutOfRetypedColumns() {
+    runCommand(
+        "t",
+        "run",
+        "--sql=SELECT 1 AS customer, 2 AS day",
+        "--sort-by=customer",
+        "--partition-by=day");
+    TableMetadata first = loadMetadata();
+    runCommand("t", "run", "--sql=SELECT '1' AS customer, '2' AS day", "--partition-by=day");
+    TableMetadata second = loadMetadata();
+
+    for (TableMetadata expected : List.of(first, second, first)) {
+      runCommand("t", "rollback", "--version=" + expected.lastSequenceNumber());
+      assertThat(loadMetadata().sortOrder()).isEqualTo(expected.sortOrder());
+      assertThat(loadMetadata().spec()).isEqualTo(expected.spec());
+    }
+  }
+
+  private TableMetadata loadMetadata() {
+    return Table.at(Environment.of(new LocalObjectStore()), Location.of(directory.resolve("t")))
+        .loadHead()
+        .metadata();
   }
 }

@@ -8,6 +8,7 @@ import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +43,16 @@ public final class FilesCommand implements Runnable {
     TableHead head = openedTable.loadHead();
     Snapshot snapshot = head.getSnapshot(version);
     Map<Integer, PartitionSpec> specs = new ConcurrentHashMap<>();
+    IntFunction<PartitionSpec> getSpec =
+        specId -> specs.computeIfAbsent(specId, unused -> head.getSpec(snapshot, specId));
     List<FileEntry> files =
         SnapshotFiles.mapDataFiles(
             openedTable.getEnvironment(),
             head.metadata(),
             snapshot,
+            getSpec,
             file -> {
-              PartitionSpec spec =
-                  specs.computeIfAbsent(file.specId(), specId -> head.getSpec(snapshot, specId));
+              PartitionSpec spec = getSpec.apply(file.specId());
               return new FileEntry(
                   file.location(),
                   file.recordCount(),

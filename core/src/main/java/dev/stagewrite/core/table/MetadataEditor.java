@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataEditor {
   private static final int METADATA_LOG_LIMIT = 100;
+  private static final String SORT_ORDER_ID_PROPERTY = "stagewrite.sort-order-id";
   private final ObjectNode root;
   private final long timestampMillis;
   private final long firstRowId;
@@ -249,6 +250,7 @@ public final class MetadataEditor {
     ObjectNode properties = snapshot.putObject("summary");
     summary.forEach(properties::put);
     properties.put(TableHead.SPEC_ID_PROPERTY, root.get("default-spec-id").asText());
+    properties.put(SORT_ORDER_ID_PROPERTY, root.get("default-sort-order-id").asText());
     if (!rolledBackVersions.isEmpty()) {
       properties.put(
           TableHead.ROLLED_BACK_PROPERTY,
@@ -259,14 +261,42 @@ public final class MetadataEditor {
   }
 
   /**
-   * Makes a retained snapshot of {@code base} the one that readers see, with the schema and spec
-   * that it had.
+   * Makes a retained snapshot of {@code base} the one that readers see, with the schema, spec and
+   * sort order that it had.
    */
   public void restoreSnapshot(TableMetadata base, Snapshot snapshot) {
+    Schema schema = requireNonNull(base.schemasById().get(snapshot.schemaId()));
+    String sortOrderId = snapshot.summary().get(SORT_ORDER_ID_PROPERTY);
+    if (sortOrderId != null) {
+      root.put("default-sort-order-id", Integer.parseInt(sortOrderId));
+    }
     setDefinition(
-        requireNonNull(base.schemasById().get(snapshot.schemaId())),
-        base.spec(Integer.parseInt(snapshot.summary().get(TableHead.SPEC_ID_PROPERTY))));
+        schema,
+        restorePartitionNames(
+            schema, Integer.parseInt(snapshot.summary().get(TableHead.SPEC_ID_PROPERTY))));
     setCurrentSnapshot(snapshot.snapshotId());
+  }
+
+  /** Reverts {@link #renameCollidingPartitionFields} in one spec, and returns that spec. */
+  private PartitionSpec restorePartitionNames(Schema schema, int specId) {
+    JsonNode spec =
+        root.get("partition-specs")
+            .valueStream()
+            .filter(node -> node.get("spec-id").intValue() == specId)
+            .findAny()
+            .orElseThrow();
+    for (JsonNode field : spec.get("fields")) {
+      String name = field.get("name").textValue();
+      String originalName = name.replaceFirst("(?<=.)(_" + field.get("field-id") + ")+$", "");
+      boolean isAvailable =
+          field.get("transform").textValue().equals("identity")
+              ? originalName.equals(schema.findColumnName(field.get("source-id").intValue()))
+              : schema.findField(originalName) == null;
+      if (isAvailable && !spec.findValuesAsText("name").contains(originalName)) {
+        ((ObjectNode) field).put("name", originalName);
+      }
+    }
+    return PartitionSpecParser.fromJson(schema, spec);
   }
 
   /** Removes snapshots other than the current one, and their tags. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFiles;
@@ -35,6 +36,16 @@ public final class SnapshotFiles {
       TableMetadata metadata,
       Snapshot snapshot,
       Function<DataFile, T> function) {
+    return mapDataFiles(environment, metadata, snapshot, metadata::spec, function);
+  }
+
+  /** As the other overload, but partition values have the types of {@code getSpec}'s results. */
+  public static <T> List<T> mapDataFiles(
+      Environment environment,
+      TableMetadata metadata,
+      Snapshot snapshot,
+      IntFunction<PartitionSpec> getSpec,
+      Function<DataFile, T> function) {
     FileIO fileIo = new StoreFileIo(environment.store());
     return environment
         .parallelism()
@@ -44,7 +55,12 @@ public final class SnapshotFiles {
               List<T> results = new ArrayList<>();
               if (manifest.content() == ManifestContent.DATA) {
                 try (ManifestReader<DataFile> reader =
-                    ManifestFiles.read(manifest, fileIo, metadata.specsById())) {
+                    ManifestFiles.read(
+                        manifest,
+                        fileIo,
+                        Map.of(
+                            manifest.partitionSpecId(),
+                            getSpec.apply(manifest.partitionSpecId())))) {
                   reader.forEach(file -> results.add(function.apply(file)));
                 } catch (IOException e) {
                   throw new UncheckedIOException("Cannot read manifest " + manifest.path(), e);
