@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -122,21 +123,58 @@ public final class StateReconciler {
       }
       if (current.state().isExpired()
           || stateMachine.writeState(current, current.state().toExpired()).isPresent()) {
-        table
-            .getStore()
-            .putObject(
-                table.getLayout().getExpiredState(jobId),
-                Payload.of(
-                        JobState.FORMAT.encodeRecord(
-                            current
-                                .state()
-                                .toCommitted(result, head.metadata().uuid())
-                                .toExpired()))
-                    .withReserveAccess(),
-                WriteCondition.NONE);
+        writeExpiredState(current.state(), result, head);
         return;
       }
     }
+  }
+
+  /** Creates the second copy of each state whose version an earlier release has expired. */
+  public static void completeExpiredStates(Table table, TableHead head) {
+    TableLayout layout = table.getLayout();
+    Map<Location, String> jobIdOfCopy = new TreeMap<>();
+    table
+        .getStore()
+        .forEachPage(
+            layout.getStatesPrefix(),
+            ObjectStore.Depth.CHILDREN,
+            page ->
+                page.prefixes().stream()
+                    .map(Location::getName)
+                    .forEach(jobId -> jobIdOfCopy.put(layout.getExpiredState(jobId), jobId)));
+    table
+        .getStore()
+        .forEachPage(
+            layout.getExpiredStatesPrefix(),
+            ObjectStore.Depth.DESCENDANTS,
+            page -> page.objects().forEach(object -> jobIdOfCopy.remove(object.location())));
+    head.metadata()
+        .snapshots()
+        .forEach(
+            snapshot ->
+                jobIdOfCopy.remove(layout.getExpiredState(CommitResult.of(snapshot).jobId())));
+    table
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            List.copyOf(JobStateMachine.findStates(table, jobIdOfCopy.values()).entrySet()),
+            job -> {
+              CommitResult result = job.getValue().result();
+              if (result != null && findExclusion(job.getValue(), head).isEmpty()) {
+                new StateReconciler(table, job.getKey())
+                    .writeExpiredState(job.getValue(), result, head);
+              }
+            });
+  }
+
+  private void writeExpiredState(JobState state, CommitResult result, TableHead head) {
+    JobState expired = state.toCommitted(result, head.metadata().uuid()).toExpired();
+    table
+        .getStore()
+        .putObject(
+            table.getLayout().getExpiredState(jobId),
+            Payload.of(JobState.FORMAT.encodeRecord(expired)).withReserveAccess(),
+            WriteCondition.NONE);
   }
 
   /**
@@ -389,7 +427,7 @@ public final class StateReconciler {
 
   /** Returns the state that the job had before it committed {@code snapshot}. */
   public JobState rebuildOpenState(Snapshot snapshot) {
-    Location location = Location.parse(snapshot.manifestListLocation());
+    Location location = table.locateFile(snapshot.manifestListLocation());
     String record =
         AvroHeader.readProperties(location, table.getStore().readObject(location))
             .get(STATE_PROPERTY);

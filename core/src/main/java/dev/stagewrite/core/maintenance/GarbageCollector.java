@@ -130,6 +130,10 @@ public final class GarbageCollector {
         looseObjects.stream()
             .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
             .toList());
+    List<ObjectStore.IncompleteUpload> temporaryFiles =
+        listTemporaryFiles(uploads, states.keySet());
+    parallelism.forEach(temporaryFiles, deleter::abortUpload);
+    uploads.removeAll(temporaryFiles);
     parallelism.forEach(
         uploads.stream()
             .filter(upload -> states.containsKey(getOwnerName(upload.location())))
@@ -360,6 +364,26 @@ public final class GarbageCollector {
         objects ->
             deleter.deleteObjects(
                 objects.stream().filter(object -> isProbe(object.location())).toList()));
+  }
+
+  /**
+   * Returns the temporary files of a local table's metadata, pointer, pointer records and states.
+   * They need no proof: a writer that is still running repeats a write whose temporary file was
+   * removed.
+   */
+  private List<ObjectStore.IncompleteUpload> listTemporaryFiles(
+      List<ObjectStore.IncompleteUpload> uploads, Set<String> endedJobs) {
+    return Stream.concat(
+            uploads.stream()
+                .filter(
+                    upload ->
+                        upload.location().isLocal() && getOwnerName(upload.location()).isEmpty()),
+            Stream.concat(
+                    Stream.of(layout.getPointerRecordPrefix()),
+                    endedJobs.stream().map(layout.getStatesPrefix()::resolve))
+                .filter(Location::isLocal)
+                .flatMap(prefix -> store.listIncompleteUploads(prefix).stream()))
+        .toList();
   }
 
   private List<Location> getJobPrefixes(String jobId) {

@@ -62,6 +62,11 @@ public final class TableCopier {
   private static final int MANIFEST_CONCURRENCY = 8;
 
   /**
+   * Until a first copy has a pointer, an ABORTED state with this id lets {@code drop} accept it.
+   */
+  private static final String MARKER_JOB_ID = TableLayout.INSPECTION_JOB_PREFIX + "copy";
+
+  /**
    * The result of a copy.
    *
    * @param version the current version of the copy
@@ -79,6 +84,7 @@ public final class TableCopier {
   private final Table target;
   private final Parallelism parallelism;
   private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
+  private final Set<Location> intactCopies = ConcurrentHashMap.newKeySet();
   private final Semaphore bufferedMebibytes = new Semaphore(BUFFERED_MEBIBYTE_LIMIT, true);
   private final AtomicLong copiedFileCount = new AtomicLong();
   private final AtomicLong copiedSizeBytes = new AtomicLong();
@@ -107,6 +113,13 @@ public final class TableCopier {
     TableHead head = source.loadHeadOfAnyLocation();
     new PointerHistory(source).checkHead(Optional.of(head));
     checkTarget(head, previous, targetStates);
+    if (previous == null) {
+      new JobStateMachine(target, MARKER_JOB_ID)
+          .writeState(
+              null,
+              StateReconciler.createUnknownState(target.getEnvironment().clock().millis())
+                  .toAborted("it marks an unfinished copy"));
+    }
     EvidenceValidator validator = new EvidenceValidator(source, Optional.of(head));
     head = copySnapshots(head, targetStates, validator);
     new PrefixLister(source).awaitFreshListings();
@@ -139,6 +152,9 @@ public final class TableCopier {
     }
     target.createPointerRecord(head.pointerValue());
     stateCopier.writeCommittedStates(pendingCopies);
+    if (previous == null || targetStates.containsKey(MARKER_JOB_ID)) {
+      deleteObject(target.getLayout().getJobState(MARKER_JOB_ID));
+    }
     long number = head.getNumber();
     copyMissingObjects(
         TableLayout::getPointerRecordPrefix,
@@ -334,44 +350,50 @@ public final class TableCopier {
   private void copyDataFile(DataFile file, @Nullable Integer expectedCrc32c) {
     Location original = resolveFile(source, file.location());
     Location copy = resolveFile(target, file.location());
-    long sizeBytes = file.fileSizeInBytes();
-    if (target
-        .getStore()
-        .headObject(copy)
-        .filter(object -> object.sizeBytes() == sizeBytes)
-        .isPresent()) {
+    if (intactCopies.contains(copy)) {
       return;
     }
+    long sizeBytes = file.fileSizeInBytes();
     int mebibytes = (int) Math.min(BUFFERED_MEBIBYTE_LIMIT, (sizeBytes >> 20) + 1);
     bufferedMebibytes.acquireUninterruptibly(mebibytes);
     try {
-      List<ByteBuffer> buffers = new ArrayList<>();
-      for (long offset = 0; offset < sizeBytes; offset += READ_SIZE_BYTES) {
-        buffers.add(
-            ByteBuffer.wrap(
-                source
-                    .getStore()
-                    .readBytes(
-                        original,
-                        null,
-                        offset,
-                        (int) Math.min(READ_SIZE_BYTES, sizeBytes - offset))));
+      if (!isIntactCopy(copy, sizeBytes, expectedCrc32c)) {
+        Payload payload = readDataFile(source, original, sizeBytes);
+        if (expectedCrc32c != null && payload.getCrc32c() != expectedCrc32c) {
+          throw StagewriteException.of(
+              ErrorCode.CORRUPT_DATA,
+              "%s is corrupt: it has crc32c=%08x; expected %08x",
+              original,
+              payload.getCrc32c(),
+              expectedCrc32c);
+        }
+        target.getStore().putObject(copy, payload, WriteCondition.NONE);
+        copiedFileCount.incrementAndGet();
+        copiedSizeBytes.addAndGet(sizeBytes);
       }
-      Payload payload = Payload.of(buffers);
-      if (expectedCrc32c != null && payload.getCrc32c() != expectedCrc32c) {
-        throw StagewriteException.of(
-            ErrorCode.CORRUPT_DATA,
-            "%s is corrupt: it has crc32c=%08x; expected %08x",
-            original,
-            payload.getCrc32c(),
-            expectedCrc32c);
-      }
-      target.getStore().putObject(copy, payload, WriteCondition.NONE);
     } finally {
       bufferedMebibytes.release(mebibytes);
     }
-    copiedFileCount.incrementAndGet();
-    copiedSizeBytes.addAndGet(sizeBytes);
+    intactCopies.add(copy);
+  }
+
+  private boolean isIntactCopy(Location copy, long sizeBytes, @Nullable Integer expectedCrc32c) {
+    return target
+            .getStore()
+            .headObject(copy)
+            .filter(object -> object.sizeBytes() == sizeBytes)
+            .isPresent()
+        && (expectedCrc32c == null
+            || readDataFile(target, copy, sizeBytes).getCrc32c() == expectedCrc32c);
+  }
+
+  private static Payload readDataFile(Table table, Location location, long sizeBytes) {
+    List<ByteBuffer> buffers = new ArrayList<>();
+    for (long offset = 0; offset < sizeBytes; offset += READ_SIZE_BYTES) {
+      int length = (int) Math.min(READ_SIZE_BYTES, sizeBytes - offset);
+      buffers.add(ByteBuffer.wrap(table.getStore().readBytes(location, null, offset, length)));
+    }
+    return Payload.of(buffers);
   }
 
   /**

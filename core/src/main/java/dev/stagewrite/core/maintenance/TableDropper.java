@@ -17,12 +17,8 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -138,31 +134,7 @@ public final class TableDropper {
         recorded
             .map(location -> "was copied or moved from " + location)
             .orElse("has no readable metadata, so it may be an unfinished copy of another table");
-    try {
-      Files.walkFileTree(
-          layout.root().toPath().toRealPath(),
-          new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-              if (attributes.isSymbolicLink() && Files.isDirectory(path)) {
-                throw StagewriteException.ofInvalidInput(
-                    "Table %s %s, and its symbolic link %s may lead to the files of that table. Remove the link, and run drop again",
-                    table.getLocation(), origin, path);
-              }
-              return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
-              // A running job renames and deletes files.
-              return e instanceof NoSuchFileException
-                  ? FileVisitResult.CONTINUE
-                  : super.visitFileFailed(path, e);
-            }
-          });
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    LinkChecker.checkLinks(table, origin, "drop");
   }
 
   private List<String> listJobIds() {

@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public final class TableRepairer {
             .or(() -> currentValue)
             .orElseThrow(table::describeAbsence);
     TableHead head = readHead(value);
+    if (findOrigin(head).isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s was copied or moved from %s. Move it back, or create an independent table from it: stagewrite copy --table %1$s --to LOCATION. If copy refuses its pointer, see what keeping that pointer discards: stagewrite repair --table %1$s --accept-pointer --dry-run",
+          table.getLocation(), head.metadata().location());
+    }
     Map<String, Long> excludedJobs = findExcludedJobs(states, head);
     if (!excludedJobs.values().stream()
         .allMatch(version -> DiscardedVersions.isDiscarded(head, version))) {
@@ -151,6 +157,26 @@ public final class TableRepairer {
    */
   public RepairReport acceptPointer(boolean isDryRun) {
     table.checkNotDropping(store.getObject(layout.getDropMarker()));
+    Optional<Location> origin =
+        store
+            .getObject(layout.getPointer())
+            .flatMap(TableRepairer::parseEditedValue)
+            .map(this::readHead)
+            .flatMap(this::findOrigin);
+    if (origin.isPresent() && table.getLocation().isLocal()) {
+      LinkChecker.checkLinks(table, "was copied or moved from " + origin.get(), "repair");
+    }
+    return (origin.isPresent() ? new TableRepairer(table.acceptMove()) : this)
+        .discardLaterUpdates(isDryRun);
+  }
+
+  /** Returns the location from which another tool has copied or moved the table. */
+  private Optional<Location> findOrigin(TableHead head) {
+    return Optional.of(Location.parse(head.metadata().location()))
+        .filter(recorded -> !layout.isRoot(recorded));
+  }
+
+  private RepairReport discardLaterUpdates(boolean isDryRun) {
     lister.awaitFreshListings();
     Map<String, StoredState> states = readStates();
     Optional<String> newestValue = findNewestValue(states);
@@ -159,7 +185,7 @@ public final class TableRepairer {
     Optional<StoredObject> pointer = store.getObject(layout.getPointer());
     String value =
         pointer
-            .flatMap(TableRepairer::parseValue)
+            .flatMap(TableRepairer::parseEditedValue)
             .orElseThrow(
                 () ->
                     StagewriteException.ofInvalidInput(
@@ -172,7 +198,12 @@ public final class TableRepairer {
     Map<String, Long> discardedJobs = findExcludedJobs(states, head);
     long lastNumber = Math.max(lastRecordNumber, discarded.getLastNumber());
     long lastVersion =
-        discardedJobs.values().stream().reduce(discarded.getLastVersion(lastNumber), Math::max);
+        Stream.concat(
+                discardedJobs.values().stream(),
+                states.keySet().stream()
+                    .filter(jobId -> isUnfinished(states.get(jobId)))
+                    .map(this::readBaseVersion))
+            .reduce(discarded.getLastVersion(lastNumber), Math::max);
     discardedJobs.putAll(
         discarded.findUnrecordedJobs(
             jobId -> !states.containsKey(jobId), jobId -> isUnfinished(states.get(jobId))));
@@ -184,6 +215,7 @@ public final class TableRepairer {
     TableHead newHead = head;
     if (!isDryRun) {
       if (isOutdated
+          || pointer.flatMap(TableRepairer::parseValue).isEmpty()
           || !discardedJobs.isEmpty()
           || !droppedSnapshots.isEmpty()
           || states.values().stream().anyMatch(TableRepairer::isUnfinished)) {
@@ -218,6 +250,20 @@ public final class TableRepairer {
         abortedJobs,
         restartedJobs,
         droppedSnapshots.stream().map(Snapshot::sequenceNumber).toList());
+  }
+
+  /**
+   * A backup can have a plan without any other trace of its base. Returns 0 if the plan is lost.
+   */
+  private long readBaseVersion(String jobId) {
+    try {
+      return Job.load(table, jobId).getPlan().baseVersion();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.OBJECT_CHANGED && e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      return 0;
+    }
   }
 
   private static boolean isUnfinished(@Nullable StoredState stored) {
@@ -415,7 +461,6 @@ public final class TableRepairer {
               e.getMessage(),
               layout.getPointer());
     }
-    table.checkLocation(head.metadata().location());
     return head;
   }
 
@@ -453,9 +498,15 @@ public final class TableRepairer {
     statesWithoutSnapshot.forEach(
         (jobId, stored) -> {
           JobState state = stored.state();
-          if (state == null) {
+          Optional<JobState> expiredState =
+              state != null && state.result() != null
+                  ? Optional.empty()
+                  : StateReconciler.findExpiredState(table, head, layout.getExpiredState(jobId));
+          if (expiredState.isPresent()) {
+            newStates.put(jobId, expiredState.get().withIntent(null));
+          } else if (state == null) {
             corruptStates.add(layout.getJobState(jobId));
-          } else if (state.tableUuid() != null && !state.isExpired()) {
+          } else if (state.result() != null && state.tableUuid() != null && !state.isExpired()) {
             newStates.put(jobId, state.toExpired());
           }
         });
@@ -499,6 +550,12 @@ public final class TableRepairer {
 
   private static Optional<String> parseValue(StoredObject pointer) {
     return Optional.of(new String(pointer.content(), UTF_8))
+        .filter(value -> TableHead.parseNumber(value).isPresent());
+  }
+
+  /** An editor or {@code echo} ends the value with a line break. */
+  private static Optional<String> parseEditedValue(StoredObject pointer) {
+    return Optional.of(new String(pointer.content(), UTF_8).strip())
         .filter(value -> TableHead.parseNumber(value).isPresent());
   }
 

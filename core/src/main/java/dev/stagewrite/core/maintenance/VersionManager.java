@@ -68,38 +68,43 @@ public final class VersionManager {
           "Expiry needs retainLast >= 1 and olderThan >= 0, but retainLast=%d and olderThan=%s",
           retainLast, olderThan);
     }
-    return applyChange(
-        isDryRun,
-        head -> {
-          List<Snapshot> expired = selectExpiredSnapshots(head, olderThan, retainLast);
-          Set<Long> expiredIds =
-              expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
-          Map<Boolean, List<Long>> versions =
-              head.metadata().snapshots().stream()
-                  .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
-                  .collect(
-                      Collectors.partitioningBy(
-                          snapshot -> expiredIds.contains(snapshot.snapshotId()),
-                          Collectors.mapping(Snapshot::sequenceNumber, Collectors.toList())));
-          return new Change<>(
-              new ExpiryReport(
-                  isDryRun,
-                  requireNonNull(versions.get(true)),
-                  requireNonNull(versions.get(false))),
-              expired.isEmpty()
-                  ? null
-                  : editor -> {
-                    table
-                        .getEnvironment()
-                        .parallelism()
-                        .forEach(
-                            expired,
-                            snapshot ->
-                                new StateReconciler(table, CommitResult.of(snapshot).jobId())
-                                    .recordExpiry(head));
-                    editor.removeSnapshots(expiredIds);
-                  });
-        });
+    ExpiryReport report =
+        applyChange(
+            isDryRun,
+            head -> {
+              List<Snapshot> expired = selectExpiredSnapshots(head, olderThan, retainLast);
+              Set<Long> expiredIds =
+                  expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
+              Map<Boolean, List<Long>> versions =
+                  head.metadata().snapshots().stream()
+                      .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+                      .collect(
+                          Collectors.partitioningBy(
+                              snapshot -> expiredIds.contains(snapshot.snapshotId()),
+                              Collectors.mapping(Snapshot::sequenceNumber, Collectors.toList())));
+              return new Change<>(
+                  new ExpiryReport(
+                      isDryRun,
+                      requireNonNull(versions.get(true)),
+                      requireNonNull(versions.get(false))),
+                  expired.isEmpty()
+                      ? null
+                      : editor -> {
+                        table
+                            .getEnvironment()
+                            .parallelism()
+                            .forEach(
+                                expired,
+                                snapshot ->
+                                    new StateReconciler(table, CommitResult.of(snapshot).jobId())
+                                        .recordExpiry(head));
+                        editor.removeSnapshots(expiredIds);
+                      });
+            });
+    if (!isDryRun) {
+      StateReconciler.completeExpiredStates(table, table.loadHead());
+    }
+    return report;
   }
 
   /**

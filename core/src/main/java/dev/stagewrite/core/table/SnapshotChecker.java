@@ -38,7 +38,8 @@ public final class SnapshotChecker {
   /** As {@link #findDamage(Snapshot)}, for the manifests that {@code filter} accepts. */
   Optional<String> findDamage(Snapshot snapshot, Predicate<ManifestDescriptor> filter) {
     try {
-      for (ManifestDescriptor manifest : SnapshotFiles.readManifestList(store, snapshot)) {
+      byte[] list = store.readObject(table.locateFile(snapshot.manifestListLocation()));
+      for (ManifestDescriptor manifest : SnapshotFiles.decodeManifestList(snapshot, list)) {
         if (filter.test(manifest) && !completeManifests.contains(manifest.location())) {
           checkDataFiles(manifest);
           completeManifests.add(manifest.location());
@@ -87,8 +88,8 @@ public final class SnapshotChecker {
     Map<Location, Long> sizes = new TreeMap<>();
     SnapshotFiles.forEachLiveFileSize(
         manifest,
-        store.readObject(manifest.location()),
-        file -> sizes.put(Location.parse(file.location()), file.fileSizeInBytes()));
+        store.readObject(table.locateFile(manifest.location().uri())),
+        file -> sizes.put(table.locateFile(file.location()), file.fileSizeInBytes()));
     table
         .getEnvironment()
         .parallelism()

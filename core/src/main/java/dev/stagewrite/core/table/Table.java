@@ -31,11 +31,14 @@ public final class Table {
 
   private @Nullable TableLayout recordedLayout;
   private final boolean ignoresDropMarker;
+  private final boolean isMoved;
 
   private final Location location;
   private final VersionPointer pointer;
 
-  private Table(Environment environment, Location location, boolean ignoresDropMarker) {
+  private Table(
+      Environment environment, Location location, boolean ignoresDropMarker, boolean isMoved) {
+    this.isMoved = isMoved;
     this.ignoresDropMarker = ignoresDropMarker;
     this.environment = environment;
     this.location = location;
@@ -51,12 +54,24 @@ public final class Table {
 
   /** Returns a handle for a table, which need not exist yet. It sends no request. */
   public static Table at(Environment environment, Location location) {
-    return new Table(environment, location, false);
+    return new Table(environment, location, false, false);
   }
 
   /** Returns a handle that does not refuse a table that is being dropped. Only a drop uses it. */
   public Table ignoreDropMarker() {
-    return new Table(environment, location, true);
+    return new Table(environment, location, true, isMoved);
+  }
+
+  /** Returns a handle for a table that another tool has copied or moved. Only a repair uses it. */
+  public Table acceptMove() {
+    return new Table(environment, location, ignoresDropMarker, true);
+  }
+
+  /**
+   * Returns the location of the data file, manifest or list that the metadata names as {@code uri}.
+   */
+  public Location locateFile(String uri) {
+    return isMoved ? location.resolve(TableLayout.getRelativePath(uri)) : Location.parse(uri);
   }
 
   /**
@@ -172,7 +187,7 @@ public final class Table {
    * Refuses a table whose metadata has another location, and so references another table's files.
    */
   public void checkLocation(String recordedLocation) {
-    if (!isInCatalog() && !layout.isRoot(Location.parse(recordedLocation))) {
+    if (!isInCatalog() && !isMoved && !layout.isRoot(Location.parse(recordedLocation))) {
       throw StagewriteException.ofInvalidInput(
           "Table %s was copied or moved from %s, and its metadata still references the files there. Move it back, or create an independent table from it: stagewrite copy --table %s --to LOCATION",
           getLocation(), recordedLocation, getLocation());

@@ -347,4 +347,21 @@ class GarbageCollectorTest {
     assertThat(fixture.listPaths("metadata/job/")).as("two manifests and the list").hasSize(3);
     assertThat(fixture.listPaths("_jobs/")).allMatch(path -> path.contains("/plans/"));
   }
+
+  @Test
+  void deletesTemporaryFilesOfKilledPointerAndStateUpdates(@TempDir Path directory)
+      throws IOException {
+    Table table = Table.at(Environment.of(new LocalObjectStore()), Location.of(directory));
+    fixture.commitJob("job", OVERWRITE, "a");
+    TableCopier.copyTable(fixture.table, table);
+    for (String prefix : List.of("metadata", "_pointers", "_states/job")) {
+      Files.createFile(directory.resolve(prefix).resolve(".stagewrite-upload-1"));
+    }
+
+    GarbageReport report = new GarbageCollector(table).collectTable(false);
+
+    assertThat(report.unknownLocations()).isEmpty();
+    assertThat(report.abortedUploadCount()).isEqualTo(3);
+    assertThat(table.getStore().listIncompleteUploads(table.getLocation())).isEmpty();
+  }
 }

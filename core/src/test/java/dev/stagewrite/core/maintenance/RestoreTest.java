@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -17,6 +18,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.ReleasedFormat;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -361,5 +364,76 @@ class RestoreTest {
     fixture
         .listPaths(prefix)
         .forEach(path -> fixture.store.getObjects().remove(TestTable.LOCATION.resolve(path)));
+  }
+
+  @Test
+  void acceptsPointerWithTrailingNewline() {
+    fixture.commitJob("first", APPEND, "a");
+    String value = fixture.table.loadHead().pointerValue();
+    fixture.table.writeFile(pointer, (value + "\n").getBytes(UTF_8));
+
+    new TableRepairer(fixture.table).acceptPointer(false);
+
+    assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void repeatedRepairDoesNotReportDiscardedJobAsRepaired() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] savedPointer = fixture.store.readObject(pointer);
+    fixture.commitJob("second", APPEND, "b");
+    fixture.table.writeFile(pointer, savedPointer);
+    new TableRepairer(fixture.table).acceptPointer(false);
+
+    assertThat(new TableRepairer(fixture.table).acceptPointer(false).repairedJobs()).isEmpty();
+  }
+
+  @Test
+  void expiryCopiesStatesThatEarlierReleaseExpired() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    VersionManager manager = new VersionManager(fixture.table);
+    manager.expireVersions(Duration.ZERO, 1, false);
+    fixture.store.deleteObjects(List.of(fixture.table.getLayout().getExpiredState("first")));
+
+    manager.expireVersions(Duration.ofDays(7), 1, false);
+    fixture.store.deleteObjects(List.of(fixture.table.getLayout().getJobState("first")));
+
+    assertFailure(
+        () -> fixture.commitJob("first", APPEND, "a"), ErrorCode.CORRUPT_DATA, "already published");
+  }
+
+  @Test
+  void baseVersionThatOnlyRestoredPlanNamesIsNotReused() {
+    fixture.commitJob("first", APPEND, "a");
+    Map<Location, StoredObject> backup = new HashMap<>(fixture.store.getObjects());
+    fixture.commitJob("lost", APPEND, "b");
+    fixture.stageJob("open", OVERWRITE, "a", "b");
+    fixture.store.getObjects().keySet().removeIf(location -> !location.uri().contains("/open/"));
+    fixture.store.getObjects().putAll(backup);
+    new TableRepairer(fixture.table).acceptPointer(false);
+
+    assertThat(fixture.commitJob("rival", APPEND, "c").version()).isEqualTo(3);
+
+    assertFailure(() -> fixture.commitJob("open", OVERWRITE, "a", "b"), ErrorCode.CONFLICT);
+    assertThat(fixture.readRows()).containsExactly("a", "c");
+  }
+
+  @Test
+  void acceptingLaterPointerAgainCommitsItsExpiredJobs() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] earlierPointer = fixture.store.readObject(pointer);
+    CommitResult second = fixture.commitJob("second", APPEND, "b");
+    fixture.commitJob("third", APPEND, "c");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    for (byte[] value : List.of(earlierPointer, fixture.store.readObject(pointer))) {
+      fixture.table.writeFile(pointer, value);
+      new TableRepairer(fixture.table).acceptPointer(false);
+    }
+
+    assertThat(new JobStateMachine(fixture.table, "second").readState().state().result())
+        .isEqualTo(second);
+    new GarbageCollector(fixture.table).collectTable(false);
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
   }
 }

@@ -7,6 +7,7 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,5 +339,72 @@ class TableCopierTest {
         .getObjects()
         .keySet()
         .removeIf(location -> prefix.relativize(location).isPresent());
+  }
+
+  @Test
+  void repeatedCopyReplacesDamagedFileOfEqualSize() {
+    fixture.commitJob("first", APPEND, "a", "b");
+    Location copy = BACKUP.resolve(fixture.listPaths("data/").get(0));
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture.table.writeFile(copy, "x".getBytes(UTF_8));
+
+    assertThat(TableCopier.copyTable(fixture.table, openBackup()).copiedFileCount()).isEqualTo(1);
+
+    restoreBackup();
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void firstCopyThatIsInterruptedAtAnyRequestCanBeDropped() {
+    fixture.commitJob("first", APPEND, "a", "b");
+    Set<Location> sourceObjects = Set.copyOf(fixture.store.getObjects().keySet());
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      Table faulty =
+          fixture.openHandle(
+              TestTable.runAtStep(
+                  step,
+                  wasReached,
+                  () -> {
+                    throw TestTable.createOutage();
+                  }));
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  TableCopier.copyTable(fixture.table, Table.at(faulty.getEnvironment(), BACKUP)));
+      if (failure == null) {
+        assertThat(new JobInspector(openBackup()).listStates()).containsOnlyKeys("first");
+      }
+      if (fixture.store.getObjects().size() > sourceObjects.size()) {
+        new TableDropper(openBackup()).dropTable(false);
+      }
+      assertThat(fixture.store.getObjects()).containsOnlyKeys(sourceObjects);
+    }
+  }
+
+  @Test
+  void backupWithLaterCommitIsRestoredAtAnotherLocation() {
+    fixture.commitJob("first", APPEND, "a");
+    byte[] savedPointer = fixture.store.readObject(fixture.table.getLayout().getPointer());
+    fixture.commitJob("second", APPEND, "b");
+    fixture.stageJob("open", APPEND, "c");
+    for (String path : fixture.listPaths("")) {
+      fixture.table.writeFile(
+          BACKUP.resolve(path), fixture.store.readObject(TestTable.LOCATION.resolve(path)));
+    }
+    new TableDropper(fixture.table).dropTable(false);
+    fixture.table.writeFile(openBackup().getLayout().getPointer(), savedPointer);
+    fixture.store.deleteObjects(List.of(openBackup().getLayout().getJobState("first")));
+
+    assertFailure(
+        () -> new TableRepairer(openBackup()).restorePointer(false),
+        ErrorCode.INVALID_INPUT,
+        "--accept-pointer");
+    assertThat(new TableRepairer(openBackup()).acceptPointer(false).discardedJobs())
+        .containsExactly("second");
+
+    restoreBackup();
+    assertThat(fixture.commitJob("third", APPEND, "d").version()).isEqualTo(3);
+    assertThat(fixture.readRows()).containsExactly("a", "d");
   }
 }
