@@ -126,13 +126,7 @@ final class VersionBuilder {
 
     summarizeDeleteFiles(deleteManifests, summary);
 
-    // The candidates of one commit to a catalog share their snapshot id.
-    String suffix = table.isInCatalog() ? "-" + table.getEnvironment().generateUuid() : "";
-    Location manifestList =
-        table
-            .getLayout()
-            .getManifestPrefix(job.getId())
-            .resolve("snap-" + snapshotId + suffix + ".avro");
+    Location manifestList = nameManifestList(job, snapshotId);
     editor.setDefinition(schema, job.getSpec());
     JsonNode sortOrder = job.getPlan().definition().sortOrderJson();
     if (sortOrder != null) {
@@ -161,6 +155,16 @@ final class VersionBuilder {
     inherited.files().forEach((location, content) -> files.put(location, () -> content));
     return new Candidate(
         files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
+  }
+
+  /** The candidates of one commit to a catalog share their snapshot id. */
+  private static Location nameManifestList(Job job, long snapshotId) {
+    Table table = job.getTable();
+    String suffix = table.isInCatalog() ? "-" + table.getEnvironment().generateUuid() : "";
+    return table
+        .getLayout()
+        .getManifestPrefix(job.getId())
+        .resolve("snap-" + snapshotId + suffix + ".avro");
   }
 
   /** Another engine's expiry would delete a manifest whose path differs from that in the parent. */
