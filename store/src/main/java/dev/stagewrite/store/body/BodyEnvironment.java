@@ -9,7 +9,7 @@ import io.vertx.core.WorkerExecutor;
 /**
  * What the bodies of all groups on a node share.
  *
- * @param writeExecutor separate from {@code readExecutor}, so that a slow fsync delays no read
+ * @param writeQueue separate from {@code readExecutor}, so that a slow fsync delays no read
  */
 public record BodyEnvironment(
     Vertx vertx,
@@ -17,4 +17,4 @@ public record BodyEnvironment(
     DataDirectory directory,
     PeerClient client,
     WorkerExecutor readExecutor,
-    WorkerExecutor writeExecutor) {}
+    WriteQueue writeQueue) {}

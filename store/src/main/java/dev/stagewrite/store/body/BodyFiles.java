@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ public final class BodyFiles {
   /** Makes a synced partial file the durable copy of its body. Replaces only a damaged copy. */
   void publishFile(Path partialFile, BodyId body) throws IOException {
     if (hasFile(body) && !unreadableBodies.contains(body)) {
-      throw new IOException("body " + body.toName() + " is already stored");
+      throw new FileAlreadyExistsException("body " + body.toName() + " is already stored");
     }
     try {
       if (body.hasSingleCopy()) {

@@ -8,6 +8,7 @@ import dev.stagewrite.store.state.GroupState;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,9 @@ final class BodyRepairer {
       if (needsCopy(state, body)) {
         copyBody(body);
       }
+      forgetBody(body);
+    } catch (FileAlreadyExistsException e) {
+      // The body's upload has ended during the copy.
       forgetBody(body);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

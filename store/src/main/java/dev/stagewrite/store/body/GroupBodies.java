@@ -117,17 +117,20 @@ public final class GroupBodies {
       sinks.put(
           member,
           member == environment.topology().nodeIndex()
-              ? new LocalSink(environment, requireNonNull(files), body, hints)
+              ? createLocalSink(body, hints)
               : new RemoteSink(environment.client(), member, groupIndex, body, hints));
     }
     return new BodyUpload(environment, body, sinks, slowNodes, hints.cachePolicy());
   }
 
+  private BodySink createLocalSink(BodyId body, WriteHints hints) {
+    return new LocalSink(
+        environment.writeQueue(), environment.directory(), requireNonNull(files), body, hints);
+  }
+
   /** Stores the file that another node's upload sends, and completes when it is durable. */
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
-    BodySink sink =
-        new LocalSink(
-            environment, requireNonNull(files), body, WriteHints.parseHeaders(request.headers()));
+    BodySink sink = createLocalSink(body, WriteHints.parseHeaders(request.headers()));
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
     ChunkWriter chunks =
@@ -146,6 +149,15 @@ public final class GroupBodies {
                       });
             });
     ChunkReceiver.enableChunks(request.handler(chunks::writeData));
+    // A complete body whose sender has disconnected is still stored, unless the disk is behind.
+    request
+        .response()
+        .closeHandler(
+            unused -> {
+              if (environment.writeQueue().isCongested()) {
+                result.tryFail(Failures.createUnavailable("the sender has disconnected"));
+              }
+            });
     request
         .end()
         .compose(

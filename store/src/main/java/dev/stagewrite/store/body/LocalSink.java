@@ -1,7 +1,9 @@
 package dev.stagewrite.store.body;
 
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import java.io.IOException;
@@ -13,24 +15,27 @@ final class LocalSink implements BodySink {
     void run(PartialFile file) throws IOException;
   }
 
-  private final BodyEnvironment environment;
+  private final WriteQueue queue;
+  private final DataDirectory directory;
   private final Future<PartialFile> file;
+  private WriteQueue.Task<?> currentTask;
   private Future<Void> lastStep;
-  private volatile boolean aborted;
+  private boolean aborted;
 
-  LocalSink(BodyEnvironment environment, BodyFiles files, BodyId body, WriteHints hints) {
-    this.environment = environment;
-    file =
-        environment
-            .writeExecutor()
-            .executeBlocking(
-                () -> new PartialFile(files, environment.directory(), body, hints), false);
+  LocalSink(
+      WriteQueue queue, DataDirectory directory, BodyFiles files, BodyId body, WriteHints hints) {
+    this.queue = queue;
+    this.directory = directory;
+    WriteQueue.Task<PartialFile> creation =
+        queue.submitTask(() -> new PartialFile(files, directory, body, hints));
+    currentTask = creation;
+    file = creation.getResult();
     lastStep = file.mapEmpty();
   }
 
   @Override
   public Future<Void> writeChunk(ByteBuffer chunk) {
-    return addStep(open -> open.writeBytes(chunk));
+    return queue.admitChunk(() -> addStep(open -> open.writeBytes(chunk)));
   }
 
   @Override
@@ -46,42 +51,43 @@ final class LocalSink implements BodySink {
   @Override
   public void abortFile() {
     aborted = true;
+    // This fails the later steps too, which releases their chunks even if the disk has stalled.
+    currentTask.cancelTask(createAbortException());
     lastStep
         .transform(unused -> file)
         .onSuccess(
             open ->
-                environment
-                    .writeExecutor()
-                    .executeBlocking(
-                        () -> {
-                          open.close();
-                          return true;
-                        },
-                        false));
+                queue.submitTask(
+                    () -> {
+                      open.close();
+                      return true;
+                    }));
   }
 
   private Future<Void> addStep(Step step) {
     lastStep =
         lastStep.compose(
-            unused ->
-                environment
-                    .writeExecutor()
-                    .executeBlocking(
-                        () -> {
-                          if (aborted) {
-                            throw Failures.createUnavailable("the upload was aborted");
-                          }
-                          try {
-                            step.run(file.result());
-                          } catch (IOException e) {
-                            // Reports a full disk as such.
-                            environment.directory().requireSpace(0);
-                            throw e;
-                          }
-                          return true;
-                        },
-                        false)
-                    .mapEmpty());
+            unused -> aborted ? Future.failedFuture(createAbortException()) : submitStep(step));
     return lastStep;
+  }
+
+  private Future<Void> submitStep(Step step) {
+    currentTask =
+        queue.submitTask(
+            () -> {
+              try {
+                step.run(file.result());
+              } catch (IOException e) {
+                // Reports a full disk as such.
+                directory.requireSpace(0);
+                throw e;
+              }
+              return true;
+            });
+    return currentTask.getResult().mapEmpty();
+  }
+
+  private static StoreException createAbortException() {
+    return Failures.createUnavailable("the upload was aborted");
   }
 }

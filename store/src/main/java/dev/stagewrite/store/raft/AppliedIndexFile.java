@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,9 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A lower bound of a single node's last log index, which exposes a log that has lost its end. The
- * file is never synced: an index is written after its entry is durable, and an earlier one is still
- * a lower bound. It holds the index and its complement.
+ * A lower bound of a single node's last log index, which exposes a log that has lost its end. An
+ * index is synced after its entry is durable, and before it is acknowledged. The file holds the
+ * index and its complement.
  */
 final class AppliedIndexFile implements AutoCloseable {
   private static final int FILE_BYTES = 2 * Long.BYTES;
@@ -23,6 +24,7 @@ final class AppliedIndexFile implements AutoCloseable {
     channel =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    DurableFiles.syncPath(replicaDirectory);
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     if (channel.read(content, 0) == FILE_BYTES
         && content.getLong(0) == ~content.getLong(Long.BYTES)) {
@@ -30,9 +32,9 @@ final class AppliedIndexFile implements AutoCloseable {
     }
   }
 
-  /** Throws if more than the last entry, which counts as a torn append, is missing from the log. */
+  /** Throws if a log that ends at {@code lastIndex} lacks an entry that was applied. */
   synchronized void requireComplete(long lastIndex) throws IOException {
-    if (lastIndex < recordedIndex - 1) {
+    if (lastIndex < recordedIndex) {
       throw new IOException(
           "the log ends at index %d, but %s shows that index %d was applied"
               .formatted(lastIndex, path, recordedIndex));
@@ -43,6 +45,7 @@ final class AppliedIndexFile implements AutoCloseable {
     if (index > recordedIndex) {
       try {
         channel.write(ByteBuffer.allocate(FILE_BYTES).putLong(index).putLong(~index).flip(), 0);
+        channel.force(false);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -10,7 +10,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -42,6 +41,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final Semaphore wakeUps = new Semaphore(0);
   private final RaftTransport transport;
   private final int followerIndex;
+  private final LogRetention retention;
   private boolean reachable = true;
 
   FollowerAppender(
@@ -52,6 +52,7 @@ final class FollowerAppender extends LogAppenderBase {
     super(division, leader, follower);
     this.transport = transport;
     followerIndex = RaftTransport.toNodeIndex(follower.getId());
+    retention = new LogRetention(getStateMachine().getRetentionCount(), System::nanoTime);
   }
 
   @Override
@@ -71,6 +72,14 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
+    try {
+      replicateLog();
+    } finally {
+      retention.releaseLog();
+    }
+  }
+
+  private void replicateLog() throws InterruptedException {
     while (isRunning()) {
       try {
         if (!reachable) {
@@ -97,6 +106,7 @@ final class FollowerAppender extends LogAppenderBase {
           LOGGER.warn("{}: cannot replicate: {}", getFollower().getName(), e.getMessage());
         }
         reachable = false;
+        retention.recordFailure();
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
@@ -145,6 +155,7 @@ final class FollowerAppender extends LogAppenderBase {
           getFollower().updateMatchIndex(reply.getMatchIndex());
           getFollower().setNextIndex(reply.getMatchIndex() + 1);
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+          retention.recordProgress(reply.getMatchIndex(), getRaftLog().getNextIndex() - 1);
           return redundant && reply.getMatchIndex() >= lastIndex;
         }
       }
@@ -170,28 +181,28 @@ final class FollowerAppender extends LogAppenderBase {
       throws IOException, ExecutionException, InterruptedException {
     LOGGER.info(
         "{}: sending the snapshot at index {}", getFollower().getName(), snapshot.getIndex());
-    AtomicInteger transferCount = getStateMachine().getOutgoingTransferCount();
-    transferCount.incrementAndGet();
-    try {
-      getStateMachine().verifySnapshot(snapshot);
-      for (InstallSnapshotRequestProto request :
-          newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-        getFollower().updateLastRpcSendTime(false);
-        InstallSnapshotReplyProto reply =
-            InstallSnapshotReplyProto.parseFrom(
-                callFollower(PeerOperation.INSTALL_SNAPSHOT, request.toByteArray()));
-        if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
-          break;
-        }
-        if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
-          rejectLeadership(reply.getTerm());
-        }
+    retention.retainLog();
+    getStateMachine().verifySnapshot(snapshot);
+    for (InstallSnapshotRequestProto request :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      if (request.getSnapshotChunk().getDone()) {
+        retention.recordLastChunk(snapshot.getIndex());
       }
-      getFollower().setSnapshotIndex(snapshot.getIndex());
-      getFollower().setAttemptedToInstallSnapshot();
-    } finally {
-      transferCount.decrementAndGet();
+      getFollower().updateLastRpcSendTime(false);
+      InstallSnapshotReplyProto reply =
+          InstallSnapshotReplyProto.parseFrom(
+              callFollower(PeerOperation.INSTALL_SNAPSHOT, request.toByteArray()));
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      }
+      if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+        rejectLeadership(reply.getTerm());
+      }
     }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    getFollower().setAttemptedToInstallSnapshot();
+    retention.recordLastChunk(snapshot.getIndex());
+    retention.recordProgress(snapshot.getIndex(), getRaftLog().getNextIndex() - 1);
   }
 
   private GroupStateMachine getStateMachine() {

@@ -36,7 +36,7 @@ final class GroupStateMachine extends BaseStateMachine {
   private final SnapshotStorage snapshots;
   private final BodyListener bodyListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
-  private final AtomicInteger outgoingTransferCount = new AtomicInteger();
+  private final AtomicInteger retentionCount = new AtomicInteger();
   private final AtomicLong compactionLimitBytes = new AtomicLong();
   private final SegmentDirectorySync segmentSync;
   private volatile LongConsumer applyListener = index -> {};
@@ -173,11 +173,11 @@ final class GroupStateMachine extends BaseStateMachine {
   }
 
   /**
-   * Returns true once for every {@code intervalBytes} applied, except while a follower is receiving
-   * the current snapshot.
+   * Returns true once for every {@code intervalBytes} applied, except while a {@link LogRetention}
+   * is active.
    */
   boolean claimSnapshot(long intervalBytes) {
-    boolean due = outgoingTransferCount.get() == 0 && bytesSinceSnapshot.get() >= intervalBytes;
+    boolean due = retentionCount.get() == 0 && bytesSinceSnapshot.get() >= intervalBytes;
     if (due) {
       bytesSinceSnapshot.set(0);
     }
@@ -194,8 +194,8 @@ final class GroupStateMachine extends BaseStateMachine {
     applyListener = listener;
   }
 
-  AtomicInteger getOutgoingTransferCount() {
-    return outgoingTransferCount;
+  AtomicInteger getRetentionCount() {
+    return retentionCount;
   }
 
   GroupState getState() {

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -30,6 +31,10 @@ import org.apache.ratis.util.function.CheckedSupplier;
  * repeated entry without waiting for its fsync.
  */
 final class MessageReceiver implements AutoCloseable {
+  /** A sender repeats a message after a timeout, even if the first one still waits for the disk. */
+  private static final int MAXIMUM_PENDING_COUNT = 8;
+
+  private final Semaphore pendingPermits = new Semaphore(MAXIMUM_PENDING_COUNT);
   private final RaftServer.Division division;
   private final RaftServer server;
   private final GroupStateMachine stateMachine;
@@ -52,6 +57,10 @@ final class MessageReceiver implements AutoCloseable {
 
   /** Returns the encoded reply. */
   synchronized CompletableFuture<byte[]> receiveMessage(PeerOperation operation, byte[] content) {
+    if (!pendingPermits.tryAcquire()) {
+      throw Failures.createUnavailable(
+          MAXIMUM_PENDING_COUNT + " Raft messages are waiting for the disk");
+    }
     CompletableFuture<byte[]> reply =
         lastReply
             .handle((previous, failure) -> content)
@@ -60,7 +69,11 @@ final class MessageReceiver implements AutoCloseable {
                   timer.suspendTimer();
                   return startMessage(operation, message);
                 })
-            .whenComplete((message, failure) -> timer.resumeTimer())
+            .whenComplete(
+                (message, failure) -> {
+                  timer.resumeTimer();
+                  pendingPermits.release();
+                })
             .thenApply(MessageLite::toByteArray);
     lastReply = reply;
     return reply;
@@ -139,6 +152,9 @@ final class MessageReceiver implements AutoCloseable {
     if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
       snapshots.acceptChunk(
           request.getSnapshotChunk().getRequestId(), request.getSnapshotChunk().getRequestIndex());
+      if (request.getSnapshotChunk().getDone()) {
+        truncateConflictingTail(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+      }
     }
     try {
       InstallSnapshotReplyProto reply = server.installSnapshot(request);
@@ -156,6 +172,26 @@ final class MessageReceiver implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /**
+   * Makes a log that conflicts with {@code snapshotEntry} end before it, so that Ratis deletes all
+   * of it. Ratis keeps a segment that extends beyond a snapshot, and as a leader would replicate
+   * its uncommitted entries.
+   */
+  private void truncateConflictingTail(TermIndex snapshotEntry) throws IOException {
+    CompletableFuture<Long> truncation;
+    synchronized (division) {
+      TermIndex stored = division.getRaftLog().getTermIndex(snapshotEntry.getIndex());
+      if (stored == null || stored.equals(snapshotEntry)) {
+        return;
+      }
+      if (!division.getInfo().isFollower()) {
+        throw new IOException("only a follower can install the snapshot at " + snapshotEntry);
+      }
+      truncation = division.getRaftLog().truncate(snapshotEntry.getIndex());
+    }
+    truncation.join();
   }
 
   @Override

@@ -95,7 +95,7 @@ public final class RaftMember implements AutoCloseable {
     if (peers.size() == 1) {
       TornLogTail.recoverSegments(currentDirectory);
     }
-    VoteFile.resetIfEmpty(currentDirectory);
+    VoteFile.resetIfUnreadable(currentDirectory);
     // Ratis stores the membership without a checksum, and prefers it to the fixed one given below.
     Files.deleteIfExists(currentDirectory.resolve("raft-meta.conf"));
     // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
@@ -133,6 +133,13 @@ public final class RaftMember implements AutoCloseable {
       throw new IOException(
           "the log has the indexes %d to %d, but the snapshot ends at index %d"
               .formatted(logStartIndex, lastEntry.getIndex(), snapshotIndex));
+    }
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    TermIndex coveredEntry = division.getRaftLog().getTermIndex(snapshotIndex);
+    if (snapshot != null && coveredEntry != null && !coveredEntry.equals(snapshot.getTermIndex())) {
+      throw new IOException(
+          "the log has the entry %s, but the snapshot ends at %s"
+              .formatted(coveredEntry, snapshot.getTermIndex()));
     }
     if (appliedIndexFile != null) {
       appliedIndexFile.requireComplete(lastEntry == null ? snapshotIndex : lastEntry.getIndex());

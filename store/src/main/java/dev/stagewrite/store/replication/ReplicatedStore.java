@@ -10,6 +10,7 @@ import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.body.WriteQueue;
 import dev.stagewrite.store.chunk.EventLoops;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
@@ -58,6 +59,7 @@ public final class ReplicatedStore implements KeyValueStore {
   private final Topology topology;
   private final DataDirectory directory;
   private final Vertx vertx;
+  private final WriteQueue writeQueue = new WriteQueue(WRITE_THREAD_COUNT);
   private final Vertx raftVertx = EventLoops.createVertx(1);
   private final Map<Integer, LocalGroup> localGroups = new ConcurrentHashMap<>();
   private final List<GroupClient> groupClients = new ArrayList<>();
@@ -133,7 +135,7 @@ public final class ReplicatedStore implements KeyValueStore {
             directory,
             new PeerClient(vertx, topology, authenticator, PeerPort.DATA),
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
-            vertx.createSharedWorkerExecutor("store-write", WRITE_THREAD_COUNT));
+            writeQueue);
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()
@@ -290,6 +292,7 @@ public final class ReplicatedStore implements KeyValueStore {
     localGroups.values().forEach(LocalGroup::close);
     contexts.forEach(context -> vertx.undeploy(context.deploymentID()));
     raftVertx.close().await();
+    writeQueue.close();
     try {
       directory.close();
     } catch (IOException e) {

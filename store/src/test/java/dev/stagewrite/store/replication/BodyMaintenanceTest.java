@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -166,7 +167,9 @@ class BodyMaintenanceTest {
     cluster.startAll();
     ValueWriter slow =
         cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", VALUE.length)));
-    cluster.runCall(1, store -> slow.appendData(Buffer.buffer(VALUE)));
+    // The prefix fits in the upload's window, so no replica is dropped for being slow.
+    Buffer content = Buffer.buffer(VALUE);
+    cluster.runCall(1, store -> slow.appendData(content.getBuffer(0, 1_200_000)));
     cluster.putValue(1, "key", createValue(2, 100_000));
     cluster.putValue(1, "key", createValue(3, 100_000));
     assertThat(
@@ -192,6 +195,7 @@ class BodyMaintenanceTest {
                 .mapToObj(cluster::listBodyFiles)
                 .flatMap(List::stream)
                 .allMatch(file -> file.getParent().endsWith("partial-bodies")));
+    cluster.runCall(1, store -> slow.appendData(content.getBuffer(1_200_000, VALUE.length)));
     assertThat(
             cluster.<Outcome>runCall(
                 1, store -> slow.commitValue("etag", Map.of(), Condition.NONE)))
@@ -360,5 +364,26 @@ class BodyMaintenanceTest {
         .containsExactly(0, 1, 0);
     cluster.runCall(0, store -> store.deleteKeys(List.of("key")));
     waitForFileCount(0);
+  }
+
+  @Test
+  void repairSucceedsIfUploadEndsDuringCopy() throws IOException {
+    cluster.startAll();
+    Path file = putReplicatedValue().get(2);
+    cluster.getProxies(2).forEach(proxy -> proxy.setBlocked(true));
+    Path moved = Files.move(file, cluster.getDirectory(2).resolve("moved"));
+    waitUntil("the repair has started", () -> !cluster.listBodyFiles(2).isEmpty());
+    int groupIndex = cluster.getTopology(2).getGroupIndex("key");
+    Set<?> unreadableBodies =
+        cluster.getGroupField(2, groupIndex, "bodies.files.unreadableBodies", Set.class);
+    waitUntil("the local read has failed", () -> !unreadableBodies.isEmpty());
+    // These are the two effects of an upload's publication.
+    Files.move(moved, file);
+    unreadableBodies.clear();
+    cluster.healNetwork();
+    waitUntil("the repair has ended", () -> cluster.getHealth(2).missingBodyCount() == 0);
+    assertThat(
+            cluster.getGroupField(2, groupIndex, "maintenance.repairer.lastFailure", String.class))
+        .doesNotContain("already stored");
   }
 }

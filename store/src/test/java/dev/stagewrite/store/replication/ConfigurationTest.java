@@ -122,8 +122,12 @@ class ConfigurationTest {
       cluster.startAll();
       cluster.putValue(0, "acknowledged", new byte[] {1});
       byte[] torn = TestCluster.createValue(1, 20_000);
+      Path appliedIndex = root.resolve("node0/groups/0/replica/applied-index");
+      byte[] indexBeforeAppend = Files.readAllBytes(appliedIndex);
       cluster.putValue(0, "torn", torn);
       cluster.stopNodes(0);
+      // An entry whose append is torn has not been applied.
+      Files.write(appliedIndex, indexBeforeAppend);
       // Power loss during the last append: its final pages still hold the preallocated zeros.
       Path segment =
           root.resolve(

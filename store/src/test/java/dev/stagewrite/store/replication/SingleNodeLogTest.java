@@ -72,4 +72,33 @@ class SingleNodeLogTest {
       assertThat(cluster.getValue(0, "key")).containsExactly(9);
     }
   }
+
+  @Test
+  void refusesLogThatHasLostTheEndOfItsLastEntry() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      Path segment = writeLog(cluster);
+      byte[] content = Files.readAllBytes(segment);
+      int length = content.length;
+      while (content[length - 1] == 0) {
+        length--;
+      }
+      Files.write(segment, Arrays.copyOf(content, length - 10));
+      assertRefused(cluster, "was applied");
+    }
+  }
+
+  @Test
+  void restartsWithMalformedOrMissingVote() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      Path voteFile = writeLog(cluster).resolveSibling("raft-meta");
+      Files.writeString(voteFile, "term=q\nvotedFor=node0\n");
+      cluster.startAll();
+      cluster.putValue(0, "later", new byte[] {1});
+      cluster.stopNodes(0);
+      Files.delete(voteFile);
+      cluster.startAll();
+      assertThat(cluster.getValue(0, "key")).containsExactly(9);
+      assertThat(cluster.getValue(0, "later")).containsExactly(1);
+    }
+  }
 }

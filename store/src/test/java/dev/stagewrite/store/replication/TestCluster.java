@@ -213,12 +213,14 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns the state of one replica, which clients can read only while it leads. */
   GroupState getReplicaState(int node, int groupIndex) {
+    return getGroupField(node, groupIndex, "replica", Replica.class).requireMember().getState();
+  }
+
+  /** Returns the field at {@code path} of a node's {@link LocalGroup}. */
+  <T> T getGroupField(int node, int groupIndex, String path, Class<T> type) {
     Map<?, ?> groups =
         FieldSupport.EXTRACTION.fieldValue("localGroups", Map.class, nodes.get(node).store());
-    return FieldSupport.EXTRACTION
-        .fieldValue("replica", Replica.class, groups.get(groupIndex))
-        .requireMember()
-        .getState();
+    return FieldSupport.EXTRACTION.fieldValue(path, type, groups.get(groupIndex));
   }
 
   void setSnapshotInterval(long sizeBytes, Duration scrubInterval) {
