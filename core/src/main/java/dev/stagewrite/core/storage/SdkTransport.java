@@ -74,7 +74,12 @@ final class SdkTransport implements AutoCloseable {
             .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
             .crossRegionAccessEnabled(settings.endpoints().isEmpty())
             .overrideConfiguration(
-                configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
+                configuration -> {
+                  configuration.retryStrategy(AwsRetryStrategy.doNotRetry());
+                  if (settings.checksum() == S3Settings.UploadChecksum.MD5) {
+                    configuration.addExecutionInterceptor(new Md5DeleteInterceptor());
+                  }
+                });
     if (!settings.endpoints().isEmpty()) {
       URI endpoint = settings.endpoints().get(0);
       builder

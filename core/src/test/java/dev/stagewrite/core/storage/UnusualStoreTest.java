@@ -155,6 +155,22 @@ class UnusualStoreTest {
   }
 
   @Test
+  void bulkDeleteHasOnlyMd5IfConfigured() {
+    variables.put("STAGEWRITE_S3_CHECKSUM", "md5");
+    Set<String> headers = ConcurrentHashMap.newKeySet();
+    responder =
+        exchange -> {
+          if (!exchange.getRequestMethod().equals("POST")) {
+            return answerLikeS3(exchange);
+          }
+          headers.addAll(exchange.getRequestHeaders().keySet());
+          return "200 <DeleteResult/>";
+        };
+    assertThat(createStore().deleteObjects(List.of(OBJECT))).isEmpty();
+    assertThat(headers).contains("Content-md5").noneMatch(name -> name.contains("checksum"));
+  }
+
+  @Test
   void detectsIgnoredRangeAndIfMatch() {
     responder = exchange -> "200 abcd";
     assertThat(createStore().readBytes(OBJECT, "\"1\"", 0, 4)).asString(UTF_8).isEqualTo("abcd");
