@@ -62,11 +62,24 @@ public final class StoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(StoreCommand::handleUncaught);
     try (StoreNode node = startNode()) {
       LoggerFactory.getLogger(StoreCommand.class).info("Serving S3 on {}:{}", host, node.getPort());
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** An error, such as a failed thread start, may have ended a task that the node depends on. */
+  private static void handleUncaught(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(StoreCommand.class)
+          .error("Uncaught failure in thread {}", thread.getName(), failure);
+    } finally {
+      if (failure instanceof Error) {
+        Runtime.getRuntime().halt(1);
+      }
+    }
   }
 
   private StoreNode startNode() throws IOException {

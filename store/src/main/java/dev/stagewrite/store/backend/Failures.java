@@ -64,4 +64,13 @@ public final class Failures {
       default -> createUnavailable(message);
     };
   }
+
+  /**
+   * Passes a {@code failure} that an executor would discard to the thread's uncaught exception
+   * handler.
+   */
+  public static void reportUncaught(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+  }
 }

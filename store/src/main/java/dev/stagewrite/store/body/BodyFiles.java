@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +38,7 @@ public final class BodyFiles {
   private final Set<BodyId> unreadableBodies = ConcurrentHashMap.newKeySet();
   private final UncachedBodies uncachedBodies = new UncachedBodies();
   private final boolean supportsDirectIo;
+  private volatile UnmaskedBodies unmaskedBodies = new UnmaskedBodies(Optional::empty);
 
   /** Opens the files of a group and deletes those that a crash left unfinished. */
   public BodyFiles(Path groupDirectory) throws IOException {
@@ -53,6 +55,10 @@ public final class BodyFiles {
     DurableFiles.createDirectory(directory);
     DurableFiles.createDirectory(partialDirectory);
     return isDeleted;
+  }
+
+  void setUnmaskedBodies(UnmaskedBodies bodies) {
+    unmaskedBodies = bodies;
   }
 
   boolean supportsDirectIo() {
@@ -145,6 +151,11 @@ public final class BodyFiles {
    */
   RangeReader openReader(BodyRange range, boolean usesDirectIo) {
     try {
+      if (range.body().checksumMask() == 0
+          && unmaskedBodies.isForeignFile(range.body(), getPath(range.body()))) {
+        throw markUnreadable(
+            range.body(), new IOException("its digest differs from that of the object"), true);
+      }
       return new RangeReader(getPath(range.body()), range, usesDirectIo);
     } catch (IOException e) {
       throw markUnreadable(range.body(), e, e instanceof NoSuchFileException);

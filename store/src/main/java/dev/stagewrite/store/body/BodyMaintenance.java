@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.BodyListener;
@@ -51,6 +52,7 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
    * @param replicaScrub verifies the replica's other files, at the start of each scrub
    */
   public void startMaintenance(Supplier<Optional<GroupState>> stateSupplier, Task replicaScrub) {
+    files.setUnmaskedBodies(new UnmaskedBodies(stateSupplier));
     scheduleTask(stateSupplier, repairer::repairBodies);
     scheduleTask(
         stateSupplier,
@@ -81,6 +83,8 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("body maintenance failed and will be repeated: {}", e.toString());
+    } catch (Error e) {
+      Failures.reportUncaught(e);
     }
   }
 

@@ -15,15 +15,15 @@ import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 
 /** A running checksum or hash of a body. */
-record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
+public record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
   static final String HEADER_PREFIX = "x-amz-checksum-";
-  static final List<String> CHECKSUM_HEADERS =
+  public static final List<String> CHECKSUM_HEADERS =
       Stream.of("crc32c", "crc32", "crc64nvme", "sha1", "sha256", "sha512", "md5")
           .map(name -> HEADER_PREFIX + name)
           .toList();
 
   /** Returns the digest that one of {@link #CHECKSUM_HEADERS} names. */
-  static Digest ofHeader(String header) {
+  public static Digest ofHeader(String header) {
     return switch (header) {
       case HEADER_PREFIX + "crc32c" -> ofChecksum(new CRC32C(), Integer.BYTES);
       case HEADER_PREFIX + "crc32" -> ofChecksum(new CRC32(), Integer.BYTES);
@@ -67,7 +67,7 @@ record Digest(Consumer<ByteBuffer> updater, Supplier<byte[]> finisher) {
   }
 
   /** Returns the digest. A hash then starts again. */
-  byte[] finishDigest() {
+  public byte[] finishDigest() {
     return finisher.get();
   }
 }

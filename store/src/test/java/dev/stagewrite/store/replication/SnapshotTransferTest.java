@@ -53,6 +53,7 @@ class SnapshotTransferTest {
           () ->
               !TestCluster.findFiles(cluster.getDirectory(0), "groups/0/replica/snapshots/.*")
                   .isEmpty());
+      cluster.putValue(1, cluster.createKeys("last").get(0), new byte[1]);
       waitUntil("node 0 leads group 0 again", () -> cluster.isLeader(0, 0));
 
       cluster.stopNodes(2);

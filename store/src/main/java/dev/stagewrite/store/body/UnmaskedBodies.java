@@ -1,0 +1,138 @@
+package dev.stagewrite.store.body;
+
+import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.Listing;
+import dev.stagewrite.store.s3.Digest;
+import dev.stagewrite.store.state.BodyId;
+import dev.stagewrite.store.state.GroupState;
+import dev.stagewrite.store.state.StoredValue;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects the file of another body in place of one without a checksum mask, as release 0.1.0 wrote
+ * them. Its block checksums are valid, so it is compared with the digest in the object's entry.
+ * Thread-safe; methods block.
+ */
+final class UnmaskedBodies {
+  private static final int PAGE_SIZE = 1000;
+  private static final Pattern MD5_ETAG = Pattern.compile("\"([0-9a-f]{32})\"");
+
+  /** The key of {@code isForeignByTrailer} is the CRC32C of a file's block checksums. */
+  private record ExpectedDigest(
+      String header, String base64Value, Map<Long, Boolean> isForeignByTrailer) {
+    ExpectedDigest(String header, String base64Value) {
+      this(header, base64Value, new HashMap<>());
+    }
+  }
+
+  private final Supplier<Optional<GroupState>> stateSupplier;
+  private @Nullable Map<BodyId, ExpectedDigest> digests;
+
+  /** {@code stateSupplier} returns the state of the replica if it has caught up. */
+  UnmaskedBodies(Supplier<Optional<GroupState>> stateSupplier) {
+    this.stateSupplier = stateSupplier;
+  }
+
+  /** Returns whether {@code path} is an intact file of another body. Reads each file once. */
+  boolean isForeignFile(BodyId body, Path path) throws IOException {
+    long trailerChecksum = computeTrailerChecksum(body, path);
+    ExpectedDigest expected = loadDigests().get(body);
+    if (expected == null) {
+      return false;
+    }
+    synchronized (expected) {
+      Boolean isForeign = expected.isForeignByTrailer().get(trailerChecksum);
+      if (isForeign == null) {
+        isForeign = hasOtherDigest(body, path, expected);
+        expected.isForeignByTrailer().put(trailerChecksum, isForeign);
+      }
+      return isForeign;
+    }
+  }
+
+  private static boolean hasOtherDigest(BodyId body, Path path, ExpectedDigest expected)
+      throws IOException {
+    Digest digest = Digest.ofHeader(expected.header());
+    ByteBuffer buffer = ByteBuffer.allocate(4 * BlockChecksums.BLOCK_BYTES);
+    RangeReader reader = new RangeReader(path, BodyRange.ofWholeBody(body), false);
+    try (reader) {
+      while (reader.getRemainder().length() > 0) {
+        digest.updater().accept(reader.readNext(buffer));
+      }
+    } catch (IOException e) {
+      // The other blocks of a damaged file may be the only intact ones in the group.
+      return false;
+    }
+    return !Base64.getEncoder()
+        .encodeToString(digest.finishDigest())
+        .equals(expected.base64Value());
+  }
+
+  private static long computeTrailerChecksum(BodyId body, Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(Channels.newInputStream(channel.position(body.sizeBytes())).readAllBytes());
+      return checksum.getValue();
+    }
+  }
+
+  /** Scans the entries once, because the state has no index from a body to its key. */
+  private synchronized Map<BodyId, ExpectedDigest> loadDigests() {
+    if (digests == null) {
+      GroupState state =
+          stateSupplier
+              .get()
+              .orElseThrow(
+                  () ->
+                      Failures.createUnavailable(
+                          "the replica cannot verify a body before it has caught up"));
+      Map<BodyId, ExpectedDigest> loaded = new HashMap<>();
+      String lastKey = "";
+      List<StoredValue> page;
+      do {
+        page = state.listValues(new Listing("", lastKey, PAGE_SIZE, null));
+        for (StoredValue value : page) {
+          Entry entry = value.decodeEntry().orElseThrow();
+          lastKey = entry.key();
+          BodyId.findBody(entry)
+              .filter(body -> body.checksumMask() == 0)
+              .ifPresent(body -> findDigest(entry).ifPresent(digest -> loaded.put(body, digest)));
+        }
+      } while (!page.isEmpty());
+      digests = loaded;
+    }
+    return digests;
+  }
+
+  private static Optional<ExpectedDigest> findDigest(Entry entry) {
+    for (String header : Digest.CHECKSUM_HEADERS) {
+      String value = entry.attributes().get(header);
+      if (value != null) {
+        return Optional.of(new ExpectedDigest(header, value));
+      }
+    }
+    Matcher etag = MD5_ETAG.matcher(entry.etag());
+    return etag.matches()
+        ? Optional.of(
+            new ExpectedDigest(
+                "x-amz-checksum-md5",
+                Base64.getEncoder().encodeToString(HexFormat.of().parseHex(etag.group(1)))))
+        : Optional.empty();
+  }
+}
