@@ -8,3 +8,6 @@
   A local query or an undivided job with such a join is still quadratic.
 - **Test:** `RangeJoinTest.stageFindsTheMatchesWithAnotherJoin`.
 - **Cost:** Every matching pair is produced, not only the first.
+- **Failed attempt for local queries:** The semi-join became a correlated `count(*)`, also with `merge_join_threshold = 0`. DuckDB still
+  searched by one inequality: it plans a correlated subquery with materialized CTEs, and seems to use no IEJoin once it has planned one
+  (`recursive_cte_tables.empty()` in `plan_comparison_join.cpp`). `EXISTS` gets the same merge join. A rewrite needs numbered left rows and no CTE.

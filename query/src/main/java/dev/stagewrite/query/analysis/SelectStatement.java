@@ -85,7 +85,7 @@ public record SelectStatement(String sql, boolean hasCollation, boolean hasFrame
   }
 
   /** Lets the parser tell the terminator from the semicolons in comments and literals. */
-  private static String removeTerminator(Engine engine, String sql) {
+  public static String removeTerminator(Engine engine, String sql) {
     if (sql.indexOf(';') < 0) {
       return sql;
     }

@@ -49,9 +49,45 @@ final class PlanRefusals {
                     .valueStream()
                     .anyMatch(item -> containsType(item, "ARRAY")),
         "A running aggregate of a fixed-size ARRAY repeats the first value in DuckDB. Cast the ARRAY to a list, or give the window an ORDER BY");
+    checkRareTypes(plan);
     if (!plan.listOuterKeyScans().isEmpty()) {
       checkCorrelations(plan, query);
     }
+  }
+
+  private static void checkRareTypes(BoundPlan plan) {
+    refuseNodes(
+        plan,
+        node -> isBoundCall(node, "prefix|suffix|ends_with") && hasCollatedOperand(node),
+        "DuckDB ignores COLLATE in prefix(), suffix() and ends_with(). Apply lower() or strip_accents() to both arguments instead");
+    refuseNodes(
+        plan,
+        node ->
+            isBoundCall(node, "list|array_agg")
+                && node.path("aggregate_type").asText().equals("DISTINCT")
+                && hasCollatedOperand(node),
+        "DuckDB ignores COLLATE in list(DISTINCT x). Apply list() to a subquery with SELECT DISTINCT");
+    refuseNodes(
+        plan,
+        node -> isBoundCall(node, "sum") && isCast(getOperand(node, 0), "UHUGEINT", "DOUBLE"),
+        "DuckDB sums UHUGEINT values as DOUBLE, which rounds them. Cast them to HUGEINT");
+  }
+
+  private static boolean hasCollatedOperand(JsonNode call) {
+    return call.path("children")
+        .valueStream()
+        .anyMatch(
+            operand ->
+                getResultType(operand)
+                    .at("/type_info/collation")
+                    .asText()
+                    .matches("(?i).*(nocase|noaccent|nfc).*"));
+  }
+
+  private static boolean isCast(JsonNode node, String sourceTypeId, String targetTypeId) {
+    return hasType(node, "OPERATOR_CAST")
+        && getTypeId(node).equals(targetTypeId)
+        && getTypeId(getOperand(node, 0)).equals(sourceTypeId);
   }
 
   private static void checkCorrelations(BoundPlan plan, JsonNode query) {

@@ -8,6 +8,7 @@ import static dev.stagewrite.query.guard.TreeEditor.hasType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.type.SqlType;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds, in the bound plan, the explicit casts of nanosecond values to coarser dates and times. */
 public final class TruncatingCasts {
   /** Truncation before one of these functions gives the same result as truncation after it. */
-  private static final String COMMUTING_FUNCTIONS = "struct_extract|(array|list)_extract|min|max";
+  private static final String COMMUTING_FUNCTIONS =
+      "struct_extract|(array|list)_(extract|transform|apply)|min|max";
 
   private TruncatingCasts() {}
 
@@ -154,22 +157,44 @@ public final class TruncatingCasts {
    */
   public static boolean dropsAllNanoseconds(
       Engine engine, String sql, Map<String, List<Column>> inputs) {
-    // The cast of the whole row makes each result column a use.
-    String probeSql = "SELECT stagewrite_row::VARCHAR FROM (" + sql + "\n) stagewrite_row";
-    ObjectNode query = new TreeEditor(engine).parseQuery(probeSql);
+    ObjectNode query;
     BoundPlan plan;
     try {
+      // The cast of the whole row makes each result column a use.
+      String probeSql =
+          "SELECT stagewrite_row::VARCHAR FROM ("
+              + SelectStatement.removeTerminator(engine, sql)
+              + "\n) stagewrite_row";
+      query = new TreeEditor(engine).parseQuery(probeSql);
       plan = new BoundPlan(engine, probeSql, query, inputs);
     } catch (StagewriteException e) {
       // A query that is invalid for the nanosecond types uses them outside a cast.
       return false;
     }
     Set<String> castLocations = listCastLocations(query);
+    boolean comparesNulls =
+        query.findValuesAsText("type").stream().anyMatch(type -> type.endsWith("DISTINCT_FROM"));
     Set<JsonNode> allowedUses = Collections.newSetFromMap(new IdentityHashMap<>());
     for (JsonNode node : plan.findNodes(unused -> true)) {
       JsonNode operand = getOperand(node, 0);
-      if (hasType(node, "LOGICAL_PROJECTION") || hasType(node, "LOGICAL_AGGREGATE_AND_GROUP_BY")) {
+      if (node.path("type")
+          .asText()
+          .matches("LOGICAL_(PROJECTION|AGGREGATE_AND_GROUP_BY|UNNEST)")) {
         node.path("expressions").forEach(allowedUses::add);
+        if (readsOuterRows(node, "groups")) {
+          node.path("groups").forEach(allowedUses::add);
+        }
+      } else if (readsOuterRows(node, "conditions") && !comparesNulls) {
+        node.path("conditions")
+            .valueStream()
+            .filter(
+                condition ->
+                    condition.path("comparison").asText().equals("COMPARE_NOT_DISTINCT_FROM"))
+            .forEach(condition -> condition.forEach(allowedUses::add));
+      } else if (hasType(node, "BOUND_UNNEST")) {
+        allowedUses.add(node.path("child"));
+      } else if (hasType(node, "OPERATOR_COALESCE")) {
+        node.path("children").forEach(allowedUses::add);
       } else if (isBoundCall(node, COMMUTING_FUNCTIONS)
           ? isCommutingCall(node)
           : (isDistinctCast(node)
@@ -177,7 +202,8 @@ public final class TruncatingCasts {
               && NanosecondConversions.dropsAllNanoseconds(
                   getResultType(operand), getResultType(node)))) {
         allowedUses.add(operand);
-      } else if (comparesRows(node)) {
+      } else if (comparesRows(node)
+          && node.path("children").valueStream().anyMatch(TruncatingCasts::mayReturnNanoseconds)) {
         return false;
       }
     }
@@ -189,6 +215,15 @@ public final class TruncatingCasts {
     return !values.isEmpty() && allowedUses.containsAll(values);
   }
 
+  /**
+   * Matches the operators that deduplicate and rejoin the outer values of a correlated subquery.
+   */
+  private static boolean readsOuterRows(JsonNode operator, String keyField) {
+    return operator.has(keyField)
+        && !operator.has("expressions")
+        && getOperand(operator, 0).at("/bound_columns/0").asText().startsWith("__duckdb_delim_col");
+  }
+
   /** The bound copy of an aliased cast has the location of the reference to the alias. */
   private static Set<String> listCastLocations(JsonNode query) {
     List<ObjectNode> nodes = TreeEditor.listNodes(query);
@@ -198,6 +233,12 @@ public final class TruncatingCasts {
             node ->
                 hasType(node, "OPERATOR_CAST")
                     || casts.stream().anyMatch(cast -> TreeEditor.refersToAlias(node, cast)))
+        // In a lambda, the cast of a parameter has the location of that parameter.
+        .flatMap(
+            node ->
+                hasType(node.path("child"), "COLUMN_REF")
+                    ? Stream.of(node, node.path("child"))
+                    : Stream.<JsonNode>of(node))
         .map(TruncatingCasts::getLocation)
         .collect(Collectors.toSet());
   }
@@ -205,6 +246,16 @@ public final class TruncatingCasts {
   /** The minimum of a struct or a list can depend on the nanoseconds of an earlier member. */
   private static boolean isCommutingCall(JsonNode call) {
     return !isBoundCall(call, "min|max") || !getResultType(getOperand(call, 0)).has("type_info");
+  }
+
+  private static boolean mayReturnNanoseconds(JsonNode operator) {
+    return (hasType(operator, "LOGICAL_PROJECTION")
+        ? operator
+            .path("expressions")
+            .valueStream()
+            .map(BoundPlan::getResultType)
+            .anyMatch(NanosecondConversions::hasNanoseconds)
+        : NanosecondConversions.hasNanoseconds(operator));
   }
 
   /** These operators compare their rows without an expression for each column. */

@@ -10,12 +10,14 @@ import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.guard.TruncatingCasts;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.CheckBinder;
 import dev.stagewrite.query.source.IcebergSource;
 import dev.stagewrite.query.source.InputSource;
+import dev.stagewrite.query.source.TruncatedSource;
 import dev.stagewrite.query.source.UnprunedInputs;
 import java.util.Map;
 import java.util.Objects;
@@ -119,6 +121,8 @@ final class InspectedVersion {
           .or(() -> isFormerName ? openSource(name, true) : Optional.empty())
           .ifPresent(source -> sources.put(name, source));
     }
+    TruncatedSource.truncateColumns(
+        sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
     return sources;
   }
 

@@ -97,6 +97,9 @@ class GuardScopeTest {
           FROM c, LATERAL (SELECT unnest([sum(o.id), 1]) FROM o WHERE o.id > c.id) => beside an aggregate
           WITH RECURSIVE u AS (FROM (SELECT 1 AS k UNION ALL SELECT 2)), r(n) AS (SELECT 0 UNION ALL (SELECT n + k FROM r, u WHERE n < 3 LIMIT 1)) FROM r => put ORDER BY before
           WITH RECURSIVE u AS (SELECT 1 AS k UNION ALL SELECT 2), r(n) AS (SELECT 0 UNION ALL (SELECT n + k FROM r, u WHERE n < 3 LIMIT 1)) FROM r => put ORDER BY before
+          SELECT ends_with(region COLLATE nocase, 'R1') FROM o => Apply lower()
+          SELECT list(DISTINCT region COLLATE nocase) FROM o => SELECT DISTINCT
+          SELECT sum(id::UHUGEINT) FROM o => Cast them to HUGEINT
           SELECT id IN (1, 2), true IN (id IN (SELECT 1)), id IN ((SELECT 1) UNION (SELECT 2)) FROM c => misreads
           SELECT id IN (1, 2), true IN (id IN ((SELECT 1))) FROM c => misreads
           """)
