@@ -109,4 +109,20 @@ class CsvHeaderTest extends QueryTestBase {
     fixture.runAndCompare(
         QueryRequest.of("second", first.table(), "FROM ports", first.inputs()), 1);
   }
+
+  @Test
+  void refusesFirstRowWithStatusWordsOrARecurringValue() {
+    for (String row : List.of("DE,pending,open", "FR,later,soon", "INV-1,later,soon")) {
+      fixture.addCsvInput("ports", row + "\nFR,12,3\nINV-20,7,4\n");
+      assertAmbiguous("FROM ports", "[" + row.replace(",", ", ") + "]");
+    }
+  }
+
+  @Test
+  void acceptsStatusWordBesideOtherColumnNames() {
+    for (String header : List.of("symbol,open,close", "region,pending,open", "FR,fee,tax")) {
+      fixture.addCsvInput("ports", header + "\nFR,12,3\nNL,7,4\n");
+      fixture.runAndCompare(fixture.createRequest("SELECT count(*) AS port_count FROM ports"), 1);
+    }
+  }
 }

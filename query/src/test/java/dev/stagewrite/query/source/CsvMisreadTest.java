@@ -135,4 +135,20 @@ class CsvMisreadTest extends InputTestBase {
         () -> readRows("k,v\na,120.50\nb,-999\nc,99.10\nTotal,219.60\n", "null=-999"),
         "total of column 'v'");
   }
+
+  @Test
+  void refusesSmallTotalAndTotalBesideStatistics() {
+    for (String rows : List.of("a,x,1\nb,x,2\nAll,x,3", "a,x,1\nb,x,2\n-,x,3", "a,,1\nb,x,2\n,x,3",
+        "a,x,10\nb,x,30\n,x,40\nAverage,x,20\nCount,x,2", "a,x,10\nb,x,30\nAverage,x,20\nTotal,x,40",
+        "a,x,10\nb,x,30\nAverage,x,20\n,x,40")) {
+      assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
+    }
+  }
+
+  @Test
+  void readsLedgerThatRepeatsAnOpenAmount() {
+    assertThat(readRows("k,v\na,500.00\nb,-500.00\nc,120.50\nd,120.50\n")).hasSize(4);
+    assertThat(readRows("k,v\na,120.50\nb,500.00\nc,-500.00\nd,120.50\n")).hasSize(4);
+    assertThat(readRows("k,v\nAnn,1\nBob,2\nEve,3\nMax,4\n")).hasSize(4);
+  }
 }

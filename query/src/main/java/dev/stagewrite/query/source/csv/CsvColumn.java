@@ -1,5 +1,7 @@
 package dev.stagewrite.query.source.csv;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType;
@@ -24,7 +26,14 @@ final class CsvColumn {
 
   private static final Pattern AMOUNT_PATTERN = Pattern.compile("-?[0-9]+[.,][0-9]+");
 
+  private static final Pattern DIGITS_PATTERN = Pattern.compile("[0-9]+");
+
   private final String name;
+
+  /** Matches the name with any numbers in place of its own, as INV-2 for INV-1. */
+  private final Pattern namePattern;
+
+  private boolean hasNameAmongValues;
   private final CsvOptions options;
   private final @Nullable String explicitType;
   private final Set<String> valueTypes = new TreeSet<>();
@@ -44,6 +53,7 @@ final class CsvColumn {
 
   CsvColumn(String name, CsvOptions options) {
     this.name = name;
+    namePattern = Pattern.compile(Stream.of(DIGITS_PATTERN.split(name, -1)).map(Pattern::quote).collect(Collectors.joining("[0-9]++")));
     this.options = options;
     explicitType = options.findType(name).orElse(null);
   }
@@ -69,6 +79,7 @@ final class CsvColumn {
     }
     valueTypes.add(value == null ? "VARCHAR" : value.type());
     if (value == null) {
+      hasNameAmongValues |= namePattern.matcher(text).matches();
       word = word != null || NON_WORD_PATTERN.matcher(text).matches() ? word : text;
       amountSurplus += !isQuoted && AMOUNT_PATTERN.matcher(text).matches() ? 1 : -1;
       return text;
@@ -107,6 +118,10 @@ final class CsvColumn {
   boolean hasOnlyTypedValues() {
     return !valueTypes.isEmpty() && word == null;
   }
+
+  boolean hasNameAmongValues() {
+ return hasNameAmongValues;
+}
 
   boolean isUntyped() {
     return explicitType == null && valueTypes.isEmpty() && placeholder == null;

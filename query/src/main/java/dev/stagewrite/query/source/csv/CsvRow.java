@@ -1,5 +1,6 @@
 package dev.stagewrite.query.source.csv;
 
+import java.util.regex.Pattern;
 import dev.stagewrite.core.StagewriteException;
 import java.util.BitSet;
 import java.util.Collections;
@@ -74,6 +75,10 @@ record CsvRow(long lineNumber, List<String> cells, BitSet quotedIndexes, char de
 
   int countEmptyCells() {
     return Collections.frequency(cells, "");
+  }
+
+  boolean hasMatchingCell(Pattern pattern) {
+    return cells.stream().anyMatch(pattern.asMatchPredicate());
   }
 
   private boolean isTitle() {

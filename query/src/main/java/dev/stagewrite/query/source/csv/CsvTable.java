@@ -196,12 +196,12 @@ public final class CsvTable implements AutoCloseable {
         });
     rows.forEach(
         row -> {
-          boolean isLabelled = CsvTotalDetector.hasLabel(row);
+          CsvTotalDetector.RowKind kind = CsvTotalDetector.classifyRow(row);
           detectors.forEach(
               (field, detector) -> {
                 String text = getText(row, field.index());
                 if (text != null) {
-                  detector.addCell(row, field.detector().parseValue(text), isLabelled);
+                  detector.addCell(row, field.detector().parseValue(text), kind);
                 }
               });
         });

@@ -1,5 +1,7 @@
 package dev.stagewrite.query.source.csv;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.stagewrite.core.StagewriteException;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
@@ -14,6 +16,17 @@ final class CsvTotalDetector {
   private static final Pattern LABEL_PATTERN =
       Pattern.compile(
           "(?iu)(?<!\\p{L})((sub)?total(s|e|es)?|totaal|sum(s|a|ma)?|\\p{L}{0,20}summe|somme|(ins)?gesamt|overall|razem|итого|合計|合计)(?!\\p{L})");
+
+  /** A first cell that identifies no single item. Like an empty cell, it counts only in a last row. */
+  private static final Pattern GENERIC_KEY_PATTERN =
+      Pattern.compile("(?iu)[-–—=*_ ]*|Σ|∑|(all( \\p{L}+s)?|alle|tous|todos|combined|together|zusammen|tot|ttl)[.:]?");
+
+  private static final Pattern STATISTIC_PATTERN =
+      Pattern.compile("(?iu)(average|avg|mean|median|min(imum)?|max(imum)?|count|std|stdev|mittelwert|durchschnitt|anzahl|moyenne|promedio|ø)([.:]| (per|of) .*)?");
+
+  /** Bounds the memory of {@link #amounts}. */
+  private static final int MAXIMUM_AMOUNT_COUNT = 1000;
+
   private static final BigDecimal MAXIMUM_RELATIVE_ERROR = new BigDecimal("0.02");
 
   /** Without a label or an empty cell, a sum of fewer addends or digits is a coincidence. */
@@ -33,6 +46,16 @@ final class CsvTotalDetector {
   private @Nullable Candidate leadingCandidate;
   private @Nullable Candidate trailingCandidate;
   private int maximumEmptyCellCount;
+  private boolean hasGenericKey;
+
+  /** The sum without the rows of kind {@link RowKind#STATISTIC}. */
+  private Sum totalWithoutStatistics = Sum.EMPTY;
+
+  /** The latest amounts, oldest first. */
+  private final Deque<BigDecimal> amounts = new ArrayDeque<>();
+
+  /** What the labels of a row suggest. */
+  enum RowKind { DATA, TOTAL, STATISTIC }
 
   private record Candidate(CsvRow row, BigDecimal amount) {}
 
@@ -59,28 +82,43 @@ final class CsvTotalDetector {
     this.options = options;
   }
 
-  static boolean hasLabel(CsvRow row) {
-    return row.cells().stream().anyMatch(cell -> LABEL_PATTERN.matcher(cell).find());
+  static RowKind classifyRow(CsvRow row) {
+    if (row.cells().stream().anyMatch(LABEL_PATTERN.asPredicate())) {
+      return RowKind.TOTAL;
+    }
+    return row.hasMatchingCell(STATISTIC_PATTERN) ? RowKind.STATISTIC : RowKind.DATA;
   }
 
-  /** Adds the cell of {@code row} in this column. {@code isLabelled} is {@link #hasLabel}. */
-  void addCell(CsvRow row, CsvFormat.@Nullable Value value, boolean isLabelled) {
+  /** Adds the cell of {@code row} in this column. {@code kind} is {@link #classifyRow}. */
+  void addCell(CsvRow row, CsvFormat.@Nullable Value value, RowKind kind) {
     if (value == null || !value.isNumber() || new BigDecimal(value.text()).signum() == 0) {
       return;
     }
     BigDecimal amount = new BigDecimal(value.text());
+    boolean isLabelled = kind == RowKind.TOTAL;
     if (isLabelled
-        && Stream.of(total, subtotal, totalAfterFirst)
+        && Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics)
             .anyMatch(sum -> sum.approximatesAmount(amount))) {
       throw createException(row);
     }
     int emptyCellCount = row.countEmptyCells();
-    boolean hasExtraEmptyCell = emptyCellCount > maximumEmptyCellCount;
-    trailingCandidate =
-        (isUnlabelledTotal(total, amount, hasExtraEmptyCell)
-                || isUnlabelledTotal(totalAfterFirst, amount, hasExtraEmptyCell))
-            ? new Candidate(row, amount)
-            : null;
+    boolean isGenericKey = GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches();
+    boolean lacksKey = emptyCellCount > maximumEmptyCellCount || (isGenericKey && !hasGenericKey);
+    if (isUnlabelledTotal(total, amount, lacksKey)
+        || isUnlabelledTotal(totalAfterFirst, amount, lacksKey)
+        || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)) {
+      trailingCandidate = new Candidate(row, amount);
+    } else if (kind != RowKind.STATISTIC) {
+      trailingCandidate = null;
+    }
+    if (kind != RowKind.STATISTIC) {
+      totalWithoutStatistics = totalWithoutStatistics.addAmount(amount);
+    }
+    hasGenericKey |= isGenericKey;
+    amounts.addLast(amount);
+    if (amounts.size() > MAXIMUM_AMOUNT_COUNT) {
+      amounts.removeFirst();
+    }
     if (leadingCandidate != null) {
       totalAfterFirst = totalAfterFirst.addAmount(amount);
     } else if (isLabelled && total.addendCount() == 0) {
@@ -91,20 +129,20 @@ final class CsvTotalDetector {
     subtotal = isLabelled ? Sum.EMPTY : subtotal.addAmount(amount);
   }
 
-  private static boolean isUnlabelledTotal(
-      Sum total, BigDecimal amount, boolean hasExtraEmptyCell) {
-    // An amount that repeats the largest addend after others cancelled out, as in 5, -5, 5, 5, is
-    // data, unless its row has an extra empty cell.
+  private boolean isUnlabelledTotal(Sum sum, BigDecimal amount, boolean lacksKey) {
+    // An amount that repeats an addend after the others cancelled out, as in 9, -9, 5, 5, is data,
+    // unless its row lacks a key.
     boolean isExactSum =
-        total.value().compareTo(amount) == 0
-            && (hasExtraEmptyCell || amount.abs().compareTo(total.maximum()) != 0);
+        sum.value().compareTo(amount) == 0
+            && (lacksKey || (amount.abs().compareTo(sum.maximum()) != 0
+                && amounts.stream().noneMatch(addend -> addend.compareTo(amount) == 0)));
     boolean isRoundedSum =
-        total.value().scale() != 0
-            && amount.abs().compareTo(total.maximum()) > 0
-            && total.approximatesAmount(amount);
+        sum.value().scale() != 0
+            && amount.abs().compareTo(sum.maximum()) > 0
+            && sum.approximatesAmount(amount);
     return (isExactSum || isRoundedSum)
-        && ((hasExtraEmptyCell && total.addendCount() > 1)
-            || Math.min(total.addendCount(), amount.stripTrailingZeros().precision())
+        && ((lacksKey && sum.addendCount() > 1)
+            || Math.min(sum.addendCount(), amount.stripTrailingZeros().precision())
                 >= MINIMUM_EVIDENCE_COUNT);
   }
 
