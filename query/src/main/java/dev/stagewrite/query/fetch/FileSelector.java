@@ -73,7 +73,7 @@ final class FileSelector {
                         name,
                         adaptField(file, field),
                         input.getDefault(name),
-                        input.truncatesColumn(name)));
+                        isTruncated(name, field)));
               } else {
                 generateColumn(file, footer, name).ifPresent(generatedColumns::add);
               }
@@ -89,6 +89,12 @@ final class FileSelector {
             fields.isEmpty() && generatedColumns.isEmpty()
                 ? List.of(PLACEHOLDER)
                 : generatedColumns));
+  }
+
+  /** INT96 has no unit, so in an Iceberg table it has that of the column's type. */
+  private boolean isTruncated(String name, ParquetField field) {
+    return input.truncatesColumn(name)
+        || (input.fieldMapping() != null && field.node().containsInt96());
   }
 
   private Optional<GeneratedColumn> generateColumn(

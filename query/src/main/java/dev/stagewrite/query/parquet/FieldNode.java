@@ -20,6 +20,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.VariantType;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,13 @@ public record FieldNode(
         kind,
         children.stream().map(child -> child.rename(getName.apply(child), getName)).toList(),
         leaf);
+  }
+
+  /** Returns whether this field or a descendant has the physical type INT96. */
+  public boolean containsInt96() {
+    return leaf == null
+        ? children.stream().anyMatch(FieldNode::containsInt96)
+        : leaf.annotations().getType() == Type.INT96;
   }
 
   void forEachLeaf(Consumer<LeafType> action) {

@@ -61,7 +61,7 @@ public record LeafType(
       if (writer.isFromSpark() || Objects.equals(arrow.hasTimeZone(), true)) {
         type = SqlType.TIMESTAMPTZ;
       } else if (arrow.hasTimeZone() == null && isInt96) {
-        return new LeafType(annotations, null, timeScale, null);
+        return new LeafType(annotations, null, NANOS, null);
       } else if (arrow.hasTimeZone() == null && !writer.isLocalTimestamp(element.getName())) {
         // The format defines TIMESTAMP_MILLIS and TIMESTAMP_MICROS as instants.
         type = SqlType.TIMESTAMPTZ;
@@ -161,11 +161,12 @@ public record LeafType(
     }
     String number = isNanosecondInt96() ? formatInt96Nanos(value) : value;
     if (isNanosecondInt96() && !SqlTypes.removeNanoseconds(target).equals(target)) {
-      String local = "make_timestamp_ns(" + number + ")";
+      String local = "make_timestamp_ns(" + number + "::BIGINT)";
       // A cast to an instant would apply the time zone.
       return isInstant(target) ? "(" + local + "::VARCHAR || '+00')" : local;
     }
-    String micros = formatMicros(fieldName, number, isTruncated);
+    String micros =
+        formatMicros(fieldName, number, isTruncated) + (isNanosecondInt96() ? "::BIGINT" : "");
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
@@ -192,7 +193,10 @@ public record LeafType(
     return annotations.getType() == Type.INT96 && timeScale == NANOS;
   }
 
-  /** The bytes are the nanoseconds of the day, and then the Julian day. */
+  /**
+   * The bytes are the nanoseconds of the day, and then the Julian day. The result is a HUGEINT,
+   * which holds dates after 2262.
+   */
   private static String formatInt96Nanos(String blob) {
     return "(("
         + formatLittleEndian(blob, Long.BYTES, INT96_BYTES)
@@ -200,7 +204,7 @@ public record LeafType(
         + EPOCH_JULIAN_DAY
         + ") * 86400000000000::HUGEINT + "
         + formatLittleEndian(blob, 0, Long.BYTES)
-        + ")::BIGINT";
+        + ")";
   }
 
   private static String formatLittleEndian(String blob, int startIndex, int endIndex) {
@@ -223,16 +227,22 @@ public record LeafType(
     }
     String message =
         "Column or field '%s' has a value with digits below a microsecond, which would be lost. %s"
-            .formatted(
-                fieldName,
-                isTimestamp()
-                    ? "Cast it to TIMESTAMP or TIMESTAMPTZ wherever the query reads it to drop them, or pass --property format-version=3 to keep them. If the input's files differ in its unit, rewrite them in one unit"
-                    : getKind() == Kind.TIME_NS
-                        ? "Cast it to TIME wherever the query reads it to drop them"
-                        : "Rewrite the file with microseconds, or with an integer column");
+            .formatted(fieldName, describeRemedy());
     return timeScale == NANOS
         ? "(CASE WHEN %1$s %% 1000 <> 0 THEN error(%2$s) ELSE %1$s // 1000 END)"
             .formatted(value, Sql.quoteLiteral(message))
         : "(" + value + "::BIGINT * " + BigDecimal.ONE.movePointRight(MICROS - timeScale) + ")";
+  }
+
+  private String describeRemedy() {
+    if (!isTimestamp()) {
+      return getKind() == Kind.TIME_NS
+          ? "Cast it to TIME wherever the query reads it to drop them"
+          : "Rewrite the file with microseconds, or with an integer column";
+    }
+    return "Cast it to TIMESTAMP or TIMESTAMPTZ wherever the query reads it to drop them, or "
+        + (type == null
+            ? "rewrite its INT96 values as INT64 nanoseconds to keep them"
+            : "pass --property format-version=3 to keep them. If the input's files differ in its unit, rewrite them in one unit");
   }
 }

@@ -17,6 +17,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.csv.CsvOptions;
 import dev.stagewrite.query.source.csv.CsvTable;
+import dev.stagewrite.query.type.SqlTypes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,6 +52,7 @@ public final class CsvSource implements InputSource {
       ObjectStore store,
       Engine engine,
       CsvOptions options,
+      Set<Location> inputLocations,
       List<ObjectInfo> files,
       String attachmentName) {
     this.options = options;
@@ -65,7 +67,7 @@ public final class CsvSource implements InputSource {
         checkSize(sizeBytes);
         table.addFile(file.location(), text);
       }
-      String sql = formatSelect(files.stream().map(ObjectInfo::location).toList());
+      String sql = formatSelect(files.stream().map(ObjectInfo::location).toList(), inputLocations);
       engine.execute(
           "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)"
               .formatted(sql, Sql.quoteLiteral(path)));
@@ -116,13 +118,19 @@ public final class CsvSource implements InputSource {
     }
   }
 
-  private String formatSelect(List<Location> locations) {
+  private String formatSelect(List<Location> locations, Set<Location> inputLocations) {
     List<String> items = new ArrayList<>(table.formatSelectList());
     DirectoryColumns directories = new DirectoryColumns(locations, table::hasColumn);
     for (Column column : directories.getColumns()) {
       List<String> values =
           locations.stream()
-              .map(location -> directories.getValues(location).get(column.name()))
+              .map(
+                  location ->
+                      table.hasColumn(column.name())
+                              && !HivePath.listPartitionNames(location, inputLocations)
+                                  .contains(SqlTypes.foldName(column.name()))
+                          ? null
+                          : directories.getValues(location).get(column.name()))
               .map(value -> value == null ? "NULL" : Sql.quoteLiteral(value))
               .toList();
       if (table.hasColumn(column.name())) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.query.predicate.ValueRange;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the statistics of a stored column with the value of a directory of the same name. */
@@ -29,6 +30,22 @@ final class DirectoryConflicts {
     Object value = ValueRange.ofConstant(type, text).lower();
     return value != null
         && (isDifferent(range.lower(), value) || isDifferent(range.upper(), value));
+  }
+
+  /** Returns whether {@code range} proves that every row has the value {@code text}. */
+  static boolean hasOnlyValue(ValueRange range, SqlType type, @Nullable String text) {
+    if (text == null || !range.mayHaveValue()) {
+      return !range.mayHaveValue() && (text == null || DirectoryColumns.isNullText(text));
+    }
+    Object value = ValueRange.ofConstant(type, text).lower();
+    return value != null
+        && !range.mayHaveNull()
+        && Stream.of(range.lower(), range.upper())
+            .allMatch(
+                bound ->
+                    bound != null
+                        && bound.getClass() == value.getClass()
+                        && ValueRange.compareBounds(bound, value) == 0);
   }
 
   private static boolean isDifferent(@Nullable Object bound, Object value) {

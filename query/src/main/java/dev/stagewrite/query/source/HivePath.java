@@ -3,9 +3,12 @@ package dev.stagewrite.query.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.type.SqlTypes;
 import java.net.URLDecoder;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,32 @@ final class HivePath {
       }
     }
     return values;
+  }
+
+  /**
+   * Returns the folded names of the directories that partition the input of {@code file}. That
+   * omits those above a plain directory that is at or above the input's location, such as {@code
+   * day} for the prefix {@code exports/day=1/orders}.
+   */
+  static Set<String> listPartitionNames(Location file, Set<Location> inputLocations) {
+    String root =
+        file.listAncestors().stream()
+            .filter(inputLocations::contains)
+            .findFirst()
+            .map(prefix -> prefix.uri() + "/")
+            .orElse(file.uri());
+    int rootDepth = root.split("/", -1).length - 1;
+    String[] segments = file.uri().split("/", -1);
+    Set<String> names = new HashSet<>();
+    for (int index = segments.length - 2; index >= 0; index--) {
+      int separator = segments[index].indexOf('=');
+      if (separator > 0) {
+        names.add(SqlTypes.foldName(decodeText(segments[index].substring(0, separator))));
+      } else if (index < rootDepth) {
+        break;
+      }
+    }
+    return names;
   }
 
   /**

@@ -17,6 +17,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import java.util.regex.Pattern;
  * repeated rows.
  */
 public final class InputListing {
-  private static final Pattern HIDDEN_PATTERN =
+  static final Pattern HIDDEN_PATTERN =
       Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
   private static final Pattern GLOB_PATTERN = Pattern.compile("[*?\\[{]");
   private static final List<String> EXTENSIONS = List.of(".parquet", ".csv", ".tsv");
@@ -39,9 +40,9 @@ public final class InputListing {
   static List<ObjectInfo> listFiles(Environment environment, String name, Location prefix) {
     Supplier<List<ObjectInfo>> listing =
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
-    TableDirectories.checkAncestors(environment, name, prefix);
+    boolean areAncestorsReadable = TableDirectories.checkAncestors(environment, name, prefix);
     if (prefix.isLocal()) {
-      listDirectoryLinks(name, prefix.toPath())
+      listLinks(name, prefix.toPath())
           .forEach(link -> TableDirectories.checkAncestors(environment, name, link));
     }
     Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
@@ -58,21 +59,25 @@ public final class InputListing {
           } else {
             checkNotCopy(name, object, path, objectsByPath);
             writes.checkDataFile(path);
+            if (!areAncestorsReadable) {
+              TableDirectories.checkFileName(name, object.location());
+            }
             files.add(object);
           }
         });
     writes.checkRemovedFiles(environment);
-    if (files.isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "Input '%s' has no files at %s%s",
-          name,
-          prefix,
-          GLOB_PATTERN.matcher(prefix.uri()).find()
-              ? ". Glob patterns are not supported: give the directory and filter in the query, or repeat --input for each file. "
-                  + ParquetFooter.SUPPORTED_INPUTS
-              : "");
-    }
     return files;
+  }
+
+  static StagewriteException createNoFilesException(String name, Location prefix) {
+    return StagewriteException.ofInvalidInput(
+        "Input '%s' has no files at %s%s",
+        name,
+        prefix,
+        GLOB_PATTERN.matcher(prefix.uri()).find()
+            ? ". Glob patterns are not supported: give the directory and filter in the query, or repeat --input for each file. "
+                + ParquetFooter.SUPPORTED_INPUTS
+            : "");
   }
 
   /** Transfer programs and editors append a suffix to the name of the file that they copy. */
@@ -94,11 +99,13 @@ public final class InputListing {
   }
 
   /**
-   * Returns the links to directories below {@code root}. Refuses a link to a missing target, such
-   * as a volume that is not mounted, which a listing omits.
+   * Returns the links to directories below {@code root}, and one link to a file for each directory
+   * of such targets. Refuses a link to a missing target, such as a volume that is not mounted,
+   * which a listing omits.
    */
-  private static List<Location> listDirectoryLinks(String name, Path root) {
+  private static List<Location> listLinks(String name, Path root) {
     List<Location> links = new ArrayList<>();
+    Set<Path> targetDirectories = new HashSet<>();
     try {
       Files.walkFileTree(
           root,
@@ -123,6 +130,11 @@ public final class InputListing {
                 throw StagewriteException.ofInvalidInput(
                     "Input '%s' has the symbolic link %s, whose target %s does not exist. Restore the target, or delete the link",
                     name, path, Files.readSymbolicLink(path));
+              }
+              if (Files.isSymbolicLink(path)
+                  && !HIDDEN_PATTERN.matcher(root.relativize(path).toString()).find()
+                  && targetDirectories.add(path.toRealPath().getParent())) {
+                links.add(Location.of(path));
               }
               return FileVisitResult.CONTINUE;
             }

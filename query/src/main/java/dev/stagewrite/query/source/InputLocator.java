@@ -2,6 +2,7 @@ package dev.stagewrite.query.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -111,8 +112,9 @@ public final class InputLocator {
         }
         return () -> new Content(metadata.get().get(), List.of());
       }
+      Location given = givenLocations.get(index);
       files.addAll(
-          probe.file().map(List::of).orElseGet(() -> listFiles(name, location, probe.staleness())));
+          probe.file().map(List::of).orElseGet(() -> listFiles(name, given, probe.staleness())));
     }
     InputListing.checkDistinct(name, files);
     files.forEach(file -> refuseTruncatedFile(name, file));
@@ -214,7 +216,7 @@ public final class InputLocator {
       Optional<Location> file =
           Stream.of("v" + number, "v" + number + ".gz")
               .map(layout::getMetadataFile)
-              .filter(candidate -> environment.store().headObject(candidate).isPresent())
+              .filter(candidate -> isObject(candidate))
               .findFirst();
       if (file.isEmpty()) {
         return newest;
@@ -247,8 +249,25 @@ public final class InputLocator {
     return Table.parseMetadata(location, content);
   }
 
-  private List<ObjectInfo> listFiles(String name, Location prefix, Supplier<Duration> staleness) {
+  private List<ObjectInfo> listFiles(String name, Location given, Supplier<Duration> staleness) {
     waitForListing(staleness.get());
-    return InputListing.listFiles(environment, name, prefix);
+    Location prefix = given.removeTrailingSlash();
+    List<ObjectInfo> files = InputListing.listFiles(environment, name, prefix);
+    if (!files.isEmpty()) {
+      return files;
+    }
+    if (given.equals(prefix) && !given.isLocal() && !given.getKey().isEmpty() && isObject(given)) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Input '%s' at %s exists, but a HEAD request for it got status 404. Try again, and check any gateway before the store",
+          name,
+          given);
+    }
+    throw InputListing.createNoFilesException(name, prefix);
+  }
+
+  /** A response to HEAD has no error code, so only a GET tells absence from a gateway's 404. */
+  private boolean isObject(Location location) {
+    return environment.store().getBoundedObject(location, 0).isPresent();
   }
 }

@@ -12,6 +12,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.source.csv.CsvOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.iceberg.Snapshot;
@@ -128,7 +129,8 @@ public final class InputResolver {
       synchronized (engine) {
         String attachmentName = formatCsvAttachmentName(name);
         CsvSource source =
-            new CsvSource(environment.store(), engine, options, files, attachmentName);
+            new CsvSource(
+                environment.store(), engine, options, Set.copyOf(locations), files, attachmentName);
         attachments.put(attachmentName, source.getContent());
         return source;
       }

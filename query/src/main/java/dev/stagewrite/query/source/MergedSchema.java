@@ -156,7 +156,9 @@ final class MergedSchema {
           SqlType microsecondType = SqlTypes.removeNanoseconds(column.type());
           SqlType type = microsecondType;
           for (StoredColumn stored : groups.getOrDefault(key, List.of())) {
-            type = copyNanoseconds(stored.node().getType(SqlType.TIMESTAMP), type);
+            for (SqlType int96Type : List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)) {
+              type = copyNanoseconds(stored.node().getType(addNanoseconds(int96Type)), type);
+            }
           }
           if (!type.equals(microsecondType)) {
             result.add(new Column(column.name(), type));

@@ -24,6 +24,7 @@ import dev.stagewrite.query.type.SqlTypes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +59,11 @@ public final class ParquetSource implements InputSource {
   private final String name;
   private final List<DescribedFile> files;
   private final MergedSchema schema;
-  private final List<Location> locations;
+  private final Set<Location> locations;
+  private final Environment environment;
+
+  /** By column name, the comparisons that run when a query first reads that column. */
+  private final Map<String, DirectoryValueVerifier> pendingVerifiers = new HashMap<>();
 
   /** The columns that only directory names supply. */
   private final List<String> directoryNames = new ArrayList<>();
@@ -82,7 +87,8 @@ public final class ParquetSource implements InputSource {
       List<ObjectInfo> objects,
       ReadOptions options) {
     this.name = name;
-    this.locations = locations;
+    this.locations = Set.copyOf(locations);
+    this.environment = environment;
     ConcurrentMap<List<FieldNode>, FileSchema> schemas = new ConcurrentHashMap<>();
     int usualLimit = environment.parallelism().limit();
     List<DescribedFile> allFiles =
@@ -93,26 +99,45 @@ public final class ParquetSource implements InputSource {
                     CONCURRENCY_FACTOR * usualLimit,
                     usualLimit + objects.size() / FILES_PER_EXTRA_READ))
             .map(objects, file -> describeFile(environment.store(), file, schemas));
-    // A program that had no rows may have guessed its types, so they count only if no file has
-    // rows.
     files = new ArrayList<>(allFiles);
     if (allFiles.stream().anyMatch(file -> file.rowCount() > 0)) {
       files.removeIf(file -> file.rowCount() == 0);
     }
+    schema =
+        new MergedSchema(
+            name, listStoredColumns(allFiles), options.keepsNanoseconds(), submicrosecondNames);
+    addDirectoryColumns(options);
+  }
+
+  /**
+   * A program that had no rows may have guessed its types, so its file supplies only a column that
+   * nothing else does.
+   */
+  private List<MergedSchema.StoredColumn> listStoredColumns(List<DescribedFile> allFiles) {
+    Set<FileSchema> readSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    files.forEach(file -> readSchemas.add(file.schema()));
+    Set<String> suppliedNames = new HashSet<>(Set.of(WriterMetadata.UNNAMED_INDEX_NAME));
+    readSchemas.forEach(read -> suppliedNames.addAll(read.fieldIndexes().keySet()));
+    if (files.size() < allFiles.size()) {
+      files.forEach(
+          file ->
+              HivePath.parseValues(file.file().location())
+                  .keySet()
+                  .forEach(column -> suppliedNames.add(SqlTypes.foldName(column))));
+    }
     Set<FileSchema> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
     List<MergedSchema.StoredColumn> storedColumns = new ArrayList<>();
-    for (DescribedFile file : files) {
+    for (DescribedFile file : allFiles) {
       if (mergedSchemas.add(file.schema())) {
-        file.schema()
-            .fields()
-            .forEach(
-                field ->
-                    storedColumns.add(
-                        new MergedSchema.StoredColumn(field, file.file().location())));
+        for (FieldNode field : file.schema().fields()) {
+          if (readSchemas.contains(file.schema())
+              || suppliedNames.add(SqlTypes.foldName(field.name()))) {
+            storedColumns.add(new MergedSchema.StoredColumn(field, file.file().location()));
+          }
+        }
       }
     }
-    schema = new MergedSchema(name, storedColumns, options.keepsNanoseconds(), submicrosecondNames);
-    addDirectoryColumns(options);
+    return storedColumns;
   }
 
   private DescribedFile describeFile(
@@ -242,14 +267,36 @@ public final class ParquetSource implements InputSource {
                 .formatted(column.type(), text, file.file().location()));
       }
     } else if (file.rowCount() > 0
-        && DirectoryConflicts.hasOtherValue(
-            file.bounds().getRange(index),
-            file.schema().fields().get(index).getType(SqlType.TIMESTAMP),
-            isNull(column, text) ? null : text)) {
-      schema.addProblem(
-          column.name(),
-          "has other values in %s than the directory of that name. Rename the directory, or correct the file"
-              .formatted(file.file().location()));
+        && HivePath.listPartitionNames(file.file().location(), locations)
+            .contains(SqlTypes.foldName(column.name()))) {
+      ValueRange range = file.bounds().getRange(index);
+      SqlType type = file.schema().fields().get(index).getType(SqlType.TIMESTAMP);
+      String value = isNull(column, text) ? null : text;
+      if (DirectoryConflicts.hasOtherValue(range, type, value)) {
+        addDirectoryConflict(column, file.file().location());
+      } else if (!DirectoryConflicts.hasOnlyValue(range, type, value)) {
+        pendingVerifiers
+            .computeIfAbsent(
+                column.name(), unused -> new DirectoryValueVerifier(environment, name, column))
+            .addFile(file.file(), value);
+      }
+    }
+  }
+
+  private void addDirectoryConflict(Column column, Location file) {
+    schema.addProblem(
+        column.name(),
+        "has other values in %s than the directory of that name. Rename the directory, or correct the file"
+            .formatted(file));
+  }
+
+  private synchronized void checkReadable(Column column) {
+    schema.checkReadable(column.name());
+    DirectoryValueVerifier verifier = pendingVerifiers.get(column.name());
+    if (verifier != null) {
+      verifier.findConflictingFile().ifPresent(file -> addDirectoryConflict(column, file));
+      pendingVerifiers.remove(column.name());
+      schema.checkReadable(column.name());
     }
   }
 
@@ -291,7 +338,7 @@ public final class ParquetSource implements InputSource {
     List<PartialColumn> partialColumns = new ArrayList<>();
     for (Column column : getColumns()) {
       if (columnNames.contains(column.name())) {
-        schema.checkReadable(column.name());
+        checkReadable(column);
         findPartialPaths(column.name(), column.type(), totalCount, countsByPath)
             .forEach(
                 (path, count) ->

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.LocationNotAllowedException;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,14 @@ final class TableDirectories {
       Pattern.compile("(?s)(_change_data|[A-Za-z0-9]{2}|[^/]+=[^/]*)(/.*)?");
   private static final Pattern PARTITION_PATTERN = Pattern.compile("(?s)[^/]+=.*");
 
+  /** The paths that Iceberg's libraries, Stagewrite and Hudi give to data files. */
+  private static final Pattern TABLE_FILE_PATTERN =
+      Pattern.compile(
+          "(?s).*/(data/(.*/)?[0-9]+-([0-9]+-)?UUID(-[0-9]+)*|UUID-[0-9]+_[-0-9]+_[0-9]{14,17})\\.parquet"
+              .replace("UUID", "[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}"));
+
+  private volatile boolean isAccessDenied;
+
   private final ObjectStore store;
   private final String name;
   private final Location prefix;
@@ -56,9 +65,9 @@ final class TableDirectories {
 
   /**
    * Looks for a table's metadata, and for an unfinished write, in the directories above {@code
-   * prefix}.
+   * prefix}. Returns false if access to any of them was denied.
    */
-  static void checkAncestors(Environment environment, String name, Location prefix) {
+  static boolean checkAncestors(Environment environment, String name, Location prefix) {
     TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
     Location resolved = InputListing.resolveLinks(prefix);
     List<Runnable> probes = new ArrayList<>();
@@ -66,12 +75,25 @@ final class TableDirectories {
       checker.addProbes(ancestor, resolved.uri().substring(ancestor.uri().length() + 1), probes);
     }
     environment.parallelism().forEach(probes, checker::runProbe);
+    return !checker.isAccessDenied;
+  }
+
+  /**
+   * Refuses a {@code file} that is named like a table's, for a prefix with unreadable ancestors.
+   */
+  static void checkFileName(String name, Location file) {
+    if (TABLE_FILE_PATTERN.matcher(file.uri()).matches()) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' has the file %s, which is named like a data file of a table, and access to the directories above the input is denied. It may include uncommitted or deleted files. Allow reading and listing those directories and give the table's location, or name the files to read",
+          name, file);
+    }
   }
 
   private void runProbe(Runnable probe) {
     try {
       probe.run();
     } catch (LocationNotAllowedException e) {
+      isAccessDenied = true;
       LOGGER.debug("The node may not look for a table above an input", e);
     } catch (StagewriteException e) {
       // The credentials may cover only the input. An outage has another code. Every local ancestor
@@ -79,6 +101,7 @@ final class TableDirectories {
       if (e.getCode() != ErrorCode.FAILURE || prefix.isLocal()) {
         throw e;
       }
+      isAccessDenied = true;
       LOGGER.debug("Cannot look for a table above an input", e);
     }
   }
@@ -93,10 +116,12 @@ final class TableDirectories {
     if (ICEBERG_DATA_PATTERN.matcher(path).matches()) {
       probes.add(() -> checkIcebergTable(root));
     }
-    if (DELTA_DATA_PATTERN.matcher(path).matches()) {
+    boolean isLinkedFile =
+        prefix.isLocal() && !path.contains("/") && Files.isRegularFile(prefix.toPath());
+    if (isLinkedFile || DELTA_DATA_PATTERN.matcher(path).matches()) {
       probes.add(() -> checkOtherTable(root, "Delta", hasObjects(root.resolve("_delta_log"))));
     }
-    if (PARTITION_PATTERN.matcher(path).matches()) {
+    if (isLinkedFile || PARTITION_PATTERN.matcher(path).matches()) {
       probes.add(() -> checkOtherTable(root, "Hudi", hasObjects(root.resolve(".hoodie"))));
       probes.add(
           () ->

@@ -20,7 +20,15 @@ import java.util.regex.Pattern;
 final class UncommittedWrites {
   private static final Pattern STAGING_PATTERN =
       Pattern.compile(
-          "(?<output>(?:[^/]*/)*?)(?:_temporary|\\.spark-staging-[^/]*|__magic[^/]*)/(?<task>[^/]+/task_)?(?:.*/)?[^._/][^/]*");
+          "(?<output>(?:[^/]*/)*?)(?:_temporary|\\.spark-staging-[^/]*|\\.hive-staging[^/]*|_impala_insert_staging|__magic[^/]*)/(?<task>[^/]+/task_)?(?:.*/)?[^._/][^/]*");
+
+  /** The temporary names of Hadoop's and rsync's copies. The two groups form the final path. */
+  private static final List<Pattern> TRANSFER_PATTERNS =
+      List.of(
+          Pattern.compile("((?:[^/]*/)*)([^._/][^/]*)\\._COPYING_"),
+          Pattern.compile(
+              "((?:[^/]*/)*)\\.([^._/][^/]*\\.(?:parquet|csv|tsv)(?:\\.gz)?)\\.[A-Za-z0-9]{6}"));
+
   private static final Pattern TRANSACTION_FILE_PATTERN =
       Pattern.compile("(?<directory>(?:.*/)?)[^/]*-tid-(?<id>[0-9]+)-[^/]*");
   private static final Pattern COMMIT_MARKER_PATTERN = Pattern.compile("(?:.*/)?_committed_[0-9]+");
@@ -51,6 +59,14 @@ final class UncommittedWrites {
             || !objectsByPath.containsKey(staging.group("output") + "_SUCCESS"))) {
       throw createUnfinishedException(name, prefix.resolve(path));
     }
+    for (Pattern pattern : TRANSFER_PATTERNS) {
+      Matcher transfer = pattern.matcher(path);
+      String finalPath = transfer.matches() ? transfer.group(1) + transfer.group(2) : path;
+      if (!objectsByPath.containsKey(finalPath)
+          && !InputListing.HIDDEN_PATTERN.matcher(finalPath).find()) {
+        throw createUnfinishedException(name, prefix.resolve(path));
+      }
+    }
     if (COMMIT_MARKER_PATTERN.matcher(path).matches()) {
       commitMarkerPaths.add(path);
     }
@@ -58,7 +74,7 @@ final class UncommittedWrites {
 
   static StagewriteException createUnfinishedException(String name, Location stagedFile) {
     return StagewriteException.ofInvalidInput(
-        "Input '%s' is the output of a write that is running or has failed, so it may lack rows: %s is not committed. Let the write finish, or run it again. If the other files are complete, delete the temporary directory or name the files to read",
+        "Input '%s' is the output of a write that is running or has failed, so it may lack rows: %s is not committed. Let the write finish, or run it again. If the other files are complete, delete the temporary files or name the files to read",
         name, stagedFile);
   }
 

@@ -138,9 +138,14 @@ class CsvMisreadTest extends InputTestBase {
 
   @Test
   void refusesSmallTotalAndTotalBesideStatistics() {
-    for (String rows : List.of("a,x,1\nb,x,2\nAll,x,3", "a,x,1\nb,x,2\n-,x,3", "a,,1\nb,x,2\n,x,3",
-        "a,x,10\nb,x,30\n,x,40\nAverage,x,20\nCount,x,2", "a,x,10\nb,x,30\nAverage,x,20\nTotal,x,40",
-        "a,x,10\nb,x,30\nAverage,x,20\n,x,40")) {
+    for (String rows :
+        List.of(
+            "a,x,1\nb,x,2\nAll,x,3",
+            "a,x,1\nb,x,2\n-,x,3",
+            "a,,1\nb,x,2\n,x,3",
+            "a,x,10\nb,x,30\n,x,40\nAverage,x,20\nCount,x,2",
+            "a,x,10\nb,x,30\nAverage,x,20\nTotal,x,40",
+            "a,x,10\nb,x,30\nAverage,x,20\n,x,40")) {
       assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
     }
   }
@@ -150,5 +155,15 @@ class CsvMisreadTest extends InputTestBase {
     assertThat(readRows("k,v\na,500.00\nb,-500.00\nc,120.50\nd,120.50\n")).hasSize(4);
     assertThat(readRows("k,v\na,120.50\nb,500.00\nc,-500.00\nd,120.50\n")).hasSize(4);
     assertThat(readRows("k,v\nAnn,1\nBob,2\nEve,3\nMax,4\n")).hasSize(4);
+  }
+
+  @Test
+  void readsZoneNamesBesideOffsets() {
+    assertThat(
+            readDeclared(
+                "TIMESTAMPTZ",
+                "2027-01-13 10:00:00+01|2027-01-13 10:00:00 Europe/Berlin|2027-01-13 09:00:00 UTC"))
+        .hasSize(3)
+        .containsOnly("2027-01-13 14:30:00+05:30");
   }
 }

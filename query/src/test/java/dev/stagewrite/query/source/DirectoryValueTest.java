@@ -87,4 +87,85 @@ class DirectoryValueTest extends InputTestBase {
     assertThatThrownBy(() -> fixture.openInput("table/data"))
         .hasMessageContaining("table/metadata");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 07, 8",
+    "2, 2, 1.5",
+    "7, 7, north",
+    "true, True, false",
+    "chr(97), a, b",
+    "0.1::FLOAT, 0.1, 0.2",
+    "NULL::INT, __HIVE_DEFAULT_PARTITION__, 1",
+    "1, 1, __HIVE_DEFAULT_PARTITION__",
+    "DATE '2027-01-05', 20270105, 2027-02",
+    "TIMESTAMPTZ '2027-01-05 10:00:00+00', 2027-01-05 11%3A00%3A00, 2027-01-06 10%3A00%3A00"
+  })
+  void comparesValuesOfColumnWithoutStatistics(String stored, String equal, String other)
+      throws IOException {
+    writeWithoutStatistics("equal/v=" + equal, stored);
+    assertThat(fixture.readRows("equal")).hasSize(1);
+    writeWithoutStatistics("other/v=" + other, stored);
+    assertInvalid(() -> fixture.readRows("other"), "'v'", "v=" + other, "other values");
+  }
+
+  private void writeWithoutStatistics(String directory, String value) throws IOException {
+    fixture.editFooter(
+        fixture.writeParquet(directory + "/0.parquet", "SELECT " + value + " AS v"),
+        footer ->
+            footer.getRow_groups().get(0).getColumns().get(0).getMeta_data().unsetStatistics());
+  }
+
+  @Test
+  void refusesNullBelowADirectoryWithAValue() throws IOException {
+    fixture.writeParquet("in/v=1/0.parquet", "SELECT unnest([1, NULL]) AS v");
+    assertInvalid(() -> fixture.readRows("in"), "other values");
+    fixture.writeFile("csv/v=1/0.csv", "id,v\n1,1\n2,\n".getBytes(UTF_8));
+    assertInvalid(() -> fixture.readRows("csv"), "other values");
+  }
+
+  @Test
+  void readsStoredColumnThatDiffersFromADirectoryAboveThePrefix() throws IOException {
+    fixture.writeParquet("v=1/orders/0.parquet", "SELECT 2 AS v");
+    assertThat(fixture.readRows("v=1/orders")).containsExactly("2");
+    assertInvalid(() -> fixture.readRows("v=1"), "other values");
+    fixture.writeFile("v=1/rates/0.csv", "id,v\n1,2\n".getBytes(UTF_8));
+    assertThat(fixture.readRows("v=1/rates")).containsExactly("1|2");
+  }
+
+  @Test
+  void keepsColumnThatOnlyAFileWithoutRowsHas() throws IOException {
+    fixture.writeParquet("in/0.parquet", "SELECT 1 AS id");
+    fixture.writeParquet("in/1.parquet", "SELECT 1e0 AS id, 2 AS fee LIMIT 0");
+    assertThat(fixture.readRows("in")).containsExactly("1|NULL");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "metadata/version-hint.text, data/job/0.parquet, Iceberg",
+    "_delta_log/0.json, 0.parquet, Delta"
+  })
+  void refusesLinkToADataFileOfATable(String marker, String file, String format)
+      throws IOException {
+    Files.createSymbolicLink(
+        Files.createDirectories(fixture.root.resolve("in")).resolve("0.parquet"),
+        fixture.writeParquet("table/" + file, "SELECT 1 AS id"));
+    assertThat(fixture.readRows("in")).containsExactly("1");
+    fixture.writeFile("table/" + marker, "1".getBytes(UTF_8));
+    assertInvalid(() -> fixture.openInput("in"), "in/0.parquet", "inside the " + format);
+    assertThat(fixture.readRows("in/0.parquet")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1.parquet._COPYING_",
+    "day=1/.1.parquet.a8Xk2Q",
+    ".hive-staging_hive_1/-ext-10000/000000_0",
+    "_impala_insert_staging/a/1.parq"
+  })
+  void refusesPrefixThatIsStillBeingWritten(String path) throws IOException {
+    fixture.writeParquet("in/0.parquet", "SELECT 1 AS id");
+    fixture.writeParquet("in/" + path, "SELECT 2 AS id");
+    assertInvalid(() -> fixture.openInput("in"), path, "may lack rows");
+  }
 }

@@ -84,7 +84,7 @@ final class RandomParquetFile {
     schema.getFields().forEach(field -> fillColumn(rows, field.asPrimitiveType(), random));
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(path))
-            .withConf(new Configuration(false))
+            .withExtraMetaData(java.util.Map.of("org.apache.spark.version", "4.0.0")).withConf(new Configuration(false))
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withType(schema)
             .withWriterVersion(isVersion2 ? WriterVersion.PARQUET_2_0 : WriterVersion.PARQUET_1_0)

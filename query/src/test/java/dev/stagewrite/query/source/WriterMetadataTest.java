@@ -287,4 +287,27 @@ class WriterMetadataTest extends InputTestBase {
         .isEqualTo(fixture.engine.describeQuery(sql).stream().map(Column::type).toList());
     assertThat(fixture.readRows("in.parquet")).isEqualTo(fixture.queryRows(sql));
   }
+
+  @Test
+  void refusesNanosecondsOfUndeclaredInt96UnlessTheQueryDropsThem() throws IOException {
+    fixture.writeGroups(
+        "in/1.parquet",
+        "optional int96 d;",
+        List.of(
+            row -> row.append("d", new NanoTime(5_373_484, 1000)),
+            row -> row.append("d", new NanoTime(1_721_426, 0)),
+            row -> {}));
+    assertThat(fixture.readRows("in"))
+        .containsExactly("9999-12-31 00:00:00.000001", "0001-01-01 00:00:00", "NULL");
+    fixture.writeGroups(
+        "in/2.parquet",
+        "optional int96 d;",
+        List.of(row -> row.append("d", new NanoTime(2_440_587, 1999))));
+    assertThatThrownBy(() -> fixture.readRows("in"))
+        .hasMessageContainingAll("2.parquet", "'d'", "Cast it");
+    Map<String, InputSource> sources = new HashMap<>(Map.of("t", fixture.openInput("in")));
+    TruncatedSource.truncateColumns(sources, schemas -> true);
+    assertThat(fixture.readRows(sources.values().iterator().next().pinInput(List.of())))
+        .endsWith("1969-12-31 00:00:00.000001");
+  }
 }

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.source.csv;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType;
@@ -10,6 +8,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,11 @@ final class CsvColumn {
 
   CsvColumn(String name, CsvOptions options) {
     this.name = name;
-    namePattern = Pattern.compile(Stream.of(DIGITS_PATTERN.split(name, -1)).map(Pattern::quote).collect(Collectors.joining("[0-9]++")));
+    namePattern =
+        Pattern.compile(
+            Stream.of(DIGITS_PATTERN.split(name, -1))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("[0-9]++")));
     this.options = options;
     explicitType = options.findType(name).orElse(null);
   }
@@ -120,8 +124,8 @@ final class CsvColumn {
   }
 
   boolean hasNameAmongValues() {
- return hasNameAmongValues;
-}
+    return hasNameAmongValues;
+  }
 
   boolean isUntyped() {
     return explicitType == null && valueTypes.isEmpty() && placeholder == null;

@@ -17,7 +17,7 @@ public final class CsvConversions {
   private static final Pattern SUBMICROSECOND_PATTERN = Pattern.compile(":\\d\\d\\.\\d{6}0*[1-9]");
   private static final Pattern MIDNIGHT_PATTERN = Pattern.compile(".* 00:00:00(\\.0+)?");
   private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)[-+]?(nan|inf(inity)?)");
-  private static final Pattern NAMED_ZONE_PATTERN =
+  static final Pattern NAMED_ZONE_PATTERN =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})? \\w+/[\\w/-]+");
 
   private CsvConversions() {}

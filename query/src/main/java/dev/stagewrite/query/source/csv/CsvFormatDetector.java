@@ -58,7 +58,9 @@ final class CsvFormatDetector {
 
   void addCell(String text, char delimiter) {
     hasCell = true;
-    if (hasText || PLACEHOLDER_PATTERN.matcher(text).matches()) {
+    if (hasText
+        || PLACEHOLDER_PATTERN.matcher(text).matches()
+        || (hasDeclaredType && CsvConversions.NAMED_ZONE_PATTERN.matcher(text).matches())) {
       return;
     }
     trackDottedCodes(text, delimiter);

@@ -37,8 +37,11 @@ final class CsvHeaderEvidence {
       return false;
     }
     return columns.stream().anyMatch(CsvHeaderEvidence::hasUsualName)
-        || (wordCount > 1 && wordCount == typedColumns.size()
-            && !typedColumns.stream().map(CsvColumn::getName).allMatch(STATUS_PATTERN.asMatchPredicate()));
+        || (wordCount > 1
+            && wordCount == typedColumns.size()
+            && !typedColumns.stream()
+                .map(CsvColumn::getName)
+                .allMatch(STATUS_PATTERN.asMatchPredicate()));
   }
 
   private static boolean hasUsualName(CsvColumn column) {

@@ -1,10 +1,10 @@
 package dev.stagewrite.query.source.csv;
 
-import java.util.regex.Pattern;
 import dev.stagewrite.core.StagewriteException;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The trimmed cells of the row that starts in line {@code lineNumber} of a file. */

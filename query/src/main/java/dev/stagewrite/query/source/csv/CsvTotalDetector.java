@@ -1,9 +1,9 @@
 package dev.stagewrite.query.source.csv;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.stagewrite.core.StagewriteException;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,16 @@ final class CsvTotalDetector {
       Pattern.compile(
           "(?iu)(?<!\\p{L})((sub)?total(s|e|es)?|totaal|sum(s|a|ma)?|\\p{L}{0,20}summe|somme|(ins)?gesamt|overall|razem|итого|合計|合计)(?!\\p{L})");
 
-  /** A first cell that identifies no single item. Like an empty cell, it counts only in a last row. */
+  /**
+   * A first cell that identifies no single item. Like an empty cell, it counts only in a last row.
+   */
   private static final Pattern GENERIC_KEY_PATTERN =
-      Pattern.compile("(?iu)[-–—=*_ ]*|Σ|∑|(all( \\p{L}+s)?|alle|tous|todos|combined|together|zusammen|tot|ttl)[.:]?");
+      Pattern.compile(
+          "(?iu)[-–—=*_ ]*|Σ|∑|(all( \\p{L}+s)?|alle|tous|todos|combined|together|zusammen|tot|ttl)[.:]?");
 
   private static final Pattern STATISTIC_PATTERN =
-      Pattern.compile("(?iu)(average|avg|mean|median|min(imum)?|max(imum)?|count|std|stdev|mittelwert|durchschnitt|anzahl|moyenne|promedio|ø)([.:]| (per|of) .*)?");
+      Pattern.compile(
+          "(?iu)(average|avg|mean|median|min(imum)?|max(imum)?|count|std|stdev|mittelwert|durchschnitt|anzahl|moyenne|promedio|ø)([.:]| (per|of) .*)?");
 
   /** Bounds the memory of {@link #amounts}. */
   private static final int MAXIMUM_AMOUNT_COUNT = 1000;
@@ -55,7 +59,11 @@ final class CsvTotalDetector {
   private final Deque<BigDecimal> amounts = new ArrayDeque<>();
 
   /** What the labels of a row suggest. */
-  enum RowKind { DATA, TOTAL, STATISTIC }
+  enum RowKind {
+    DATA,
+    TOTAL,
+    STATISTIC
+  }
 
   private record Candidate(CsvRow row, BigDecimal amount) {}
 
@@ -134,8 +142,9 @@ final class CsvTotalDetector {
     // unless its row lacks a key.
     boolean isExactSum =
         sum.value().compareTo(amount) == 0
-            && (lacksKey || (amount.abs().compareTo(sum.maximum()) != 0
-                && amounts.stream().noneMatch(addend -> addend.compareTo(amount) == 0)));
+            && (lacksKey
+                || (amount.abs().compareTo(sum.maximum()) != 0
+                    && amounts.stream().noneMatch(addend -> addend.compareTo(amount) == 0)));
     boolean isRoundedSum =
         sum.value().scale() != 0
             && amount.abs().compareTo(sum.maximum()) > 0
