@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -115,5 +116,25 @@ class FooterMetricsTest {
   private static String formatBound(FileMetrics.Column column, ByteBuffer bound) {
     return String.valueOf(
         Conversions.<Object>fromByteBuffer(SCHEMA.findType(column.fieldId()), bound));
+  }
+
+  @Test
+  void refusesNullsInRequiredColumnAndMissingRequiredColumn() {
+    assertThat(readMetricsWith(SCHEMA.findField("id").asRequired()).rowCount()).isEqualTo(6000);
+    assertFailure(
+        () -> readMetricsWith(SCHEMA.findField("port").asRequired()),
+        INVALID_INPUT,
+        "'port' is required");
+    Types.NestedField added = optional(8, "fee", Types.LongType.get());
+    assertThat(readMetricsWith(added).rowCount()).isEqualTo(6000);
+    assertFailure(
+        () -> readMetricsWith(added.asRequired()), INVALID_INPUT, "required column 'fee'");
+  }
+
+  private static FileMetrics readMetricsWith(Types.NestedField field) {
+    List<Types.NestedField> fields = new ArrayList<>(SCHEMA.columns());
+    fields.removeIf(other -> other.fieldId() == field.fieldId());
+    fields.add(field);
+    return FileMetrics.ofParquet(file, PartitionSpec.builderFor(new Schema(fields)).build());
   }
 }

@@ -13,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code job run-batch} and {@code job stage}.
  *
  * @param version present if the job is already committed, in which case nothing was staged
+ * @param areFilesUsed for {@code job stage}, whether the batch consists of this call's files
+ * @param hasSameRows if they were not used, whether the batch has their rows; null if unknown
  */
-record StagingSummary(String jobId, int stagedBatchCount, long rowCount, @Nullable Long version) {
+record StagingSummary(
+    String jobId,
+    int stagedBatchCount,
+    long rowCount,
+    @Nullable Long version,
+    @Nullable Boolean areFilesUsed,
+    @Nullable Boolean hasSameRows) {
   static StagingSummary ofCommitted(CommitResult result) {
-    return new StagingSummary(result.jobId(), 0, 0, result.version());
+    return new StagingSummary(result.jobId(), 0, 0, result.version(), null, null);
+  }
+
+  StagingSummary withUnusedFiles(@Nullable Boolean areRowsEqual) {
+    return new StagingSummary(jobId, stagedBatchCount, rowCount, version, false, areRowsEqual);
   }
 
   /** Stages each batch of the inclusive range that has no record yet. */
@@ -26,16 +38,19 @@ record StagingSummary(String jobId, int stagedBatchCount, long rowCount, @Nullab
     job.checkBatchIndex(lastIndex);
     long rowCount = 0;
     for (int index = firstIndex; index <= lastIndex; index++) {
-      int batchIndex = index;
-      rowCount +=
-          job.findFragment(index, null)
-              .or(() -> stageBatch.apply(batchIndex))
-              .orElseThrow(
-                  () ->
-                      StagewriteException.of(
-                          ErrorCode.FAILURE, "The record of batch %d was deleted", batchIndex))
-              .sumRowCounts();
+      rowCount += stageUnlessRecorded(job, index, stageBatch).sumRowCounts();
     }
-    return new StagingSummary(job.getId(), lastIndex - firstIndex + 1, rowCount, null);
+    return new StagingSummary(job.getId(), lastIndex - firstIndex + 1, rowCount, null, null, null);
+  }
+
+  /** Returns the record of a batch, which {@code stageBatch} creates if there is none. */
+  static Fragment stageUnlessRecorded(
+      Job job, int index, IntFunction<Optional<Fragment>> stageBatch) {
+    return job.findFragment(index, null)
+        .or(() -> stageBatch.apply(index))
+        .orElseThrow(
+            () ->
+                StagewriteException.of(
+                    ErrorCode.FAILURE, "The record of batch %d was deleted", index));
   }
 }

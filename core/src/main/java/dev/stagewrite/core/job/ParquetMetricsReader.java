@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Comparators;
@@ -49,7 +51,7 @@ final class ParquetMetricsReader {
     this.schema = schema;
     this.footer = readFooter(file);
     Iterator<SchemaElement> elements = footer.schema.iterator();
-    readChildren(elements.next(), schema.asStruct(), elements, false);
+    readChildren(elements.next(), schema.asStruct(), elements, false, false);
   }
 
   FileMetrics toMetrics(List<@Nullable ByteBuffer> partition) {
@@ -100,7 +102,9 @@ final class ParquetMetricsReader {
       SchemaElement parent,
       Type.NestedType parentType,
       Iterator<SchemaElement> elements,
-      boolean isInRepeatedField) {
+      boolean isInRepeatedField,
+      boolean mayLackParent) {
+    Set<Types.NestedField> missingFields = new LinkedHashSet<>(parentType.fields());
     for (int index = 0; index < parent.num_children; index++) {
       SchemaElement element = elements.next();
       boolean isRepeated =
@@ -110,7 +114,8 @@ final class ParquetMetricsReader {
           && !element.isSetField_id()
           && element.repetition_type == FieldRepetitionType.REPEATED
           && !parentType.isStructType()) {
-        readChildren(element, parentType, elements, true);
+        readChildren(element, parentType, elements, true, true);
+        missingFields.clear();
         continue;
       }
       Types.NestedField field = element.isSetField_id() ? parentType.field(element.field_id) : null;
@@ -121,15 +126,54 @@ final class ParquetMetricsReader {
             "Parquet column '%s' does not have the field id and type of a column of the job. It is %s; expected one of %s",
             element.name, element, parentType);
       }
+      missingFields.remove(field);
+      boolean isRequired = schema.findField(element.field_id).isRequired();
       if (!element.isSetType()) {
-        readChildren(element, type.asNestedType(), elements, isRepeated);
-        continue;
-      }
-      int leafIndex = nextLeafIndex++;
-      if (!isRepeated) {
-        columns.put(element.field_id, readColumn(element.field_id, type, leafIndex));
+        readChildren(
+            element, type.asNestedType(), elements, isRepeated, mayLackParent || !isRequired);
+      } else {
+        int leafIndex = nextLeafIndex++;
+        if (!isRepeated) {
+          columns.put(element.field_id, readColumn(element.field_id, type, leafIndex));
+        }
       }
     }
+    checkMissingFields(missingFields);
+    checkNullCounts(parentType, mayLackParent);
+  }
+
+  /** Readers take a missing optional field for NULL, but disagree on a required one. */
+  private void checkMissingFields(Set<Types.NestedField> missingFields) {
+    for (Types.NestedField field : missingFields) {
+      if (field.isRequired() && field.initialDefault() == null) {
+        throw StagewriteException.ofInvalidInput(
+            "The Parquet file lacks the required column '%s' (fieldId=%d)",
+            schema.findColumnName(field.fieldId()), field.fieldId());
+      }
+    }
+  }
+
+  /**
+   * A field's NULL count includes the rows without its parent, of which there are at most as many
+   * as any sibling has NULLs.
+   */
+  private void checkNullCounts(Type.NestedType parentType, boolean mayLackParent) {
+    Map<Types.NestedField, Long> nullCounts = new LinkedHashMap<>();
+    for (Types.NestedField field : parentType.fields()) {
+      FileMetrics.Column column = columns.get(field.fieldId());
+      if (column != null && column.nullCount() != null) {
+        nullCounts.put(field, column.nullCount());
+      }
+    }
+    nullCounts.forEach(
+        (field, nullCount) -> {
+          if (field.isRequired()
+              && nullCount > (mayLackParent ? Collections.min(nullCounts.values()) : 0)) {
+            throw StagewriteException.ofInvalidInput(
+                "Column '%s' is required, but the Parquet file has nullCount=%d in it",
+                schema.findColumnName(field.fieldId()), nullCount);
+          }
+        });
   }
 
   private FileMetrics.Column readColumn(int fieldId, Type type, int leafIndex) {

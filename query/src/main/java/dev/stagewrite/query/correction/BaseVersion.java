@@ -93,9 +93,8 @@ public final class BaseVersion {
       if (partition.isEmpty()) {
         partitions.add(partition);
       }
-      partition.add(
-          file.withCrc32c(
-              requireNonNull(checksums.get(entry.manifestLocation())).getCrc32c(entry)));
+      Integer crc32c = requireNonNull(checksums.get(entry.manifestLocation())).getCrc32c(entry);
+      partition.add(file.withVerification(crc32c, crc32c == null ? entry.recordCount() : null));
     }
     List<long[]> idsAndHashes =
         engine.query(

@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
@@ -26,6 +29,11 @@ import org.apache.parquet.format.SchemaElement;
 /** Local copies of an input's files. Several engines may read them at once, until it is closed. */
 public final class FetchedInput implements AutoCloseable {
   private static final String UNFETCHED_MESSAGE = "The query read a column that was not fetched";
+
+  private static final Pattern UNCONVERTED_TEXT_PATTERN =
+      Pattern.compile(
+          "(?:Could not (?:convert|parse) string|field format:|out of range:) (['\"])(.*?)\\1(?:[ ,]|$)",
+          Pattern.MULTILINE);
 
   private final InputFetcher fetcher;
   private final PinnedInput input;
@@ -180,22 +188,61 @@ public final class FetchedInput implements AutoCloseable {
         || message.matches("(?is)(Interrupt|Out of Memory|Binder|Parser|Catalog) Error.*")) {
       return failure;
     }
+    List<StagewriteException> scanFailures = new ArrayList<>();
+    Predicate<FetchedInput> isCorrupt =
+        part -> scanFailures.addAll(part.findScanFailure().stream().toList());
+    if (!isCorrupt.test(this)) {
+      return addFileOfValue(failure);
+    }
+    InputFile file = findFirstFile(isCorrupt);
+    return ParquetFooter.createCorruptException(
+        file.location(), scanFailures.get(scanFailures.size() - 1));
+  }
+
+  /** Names the first file that stores the text whose conversion caused {@code failure}. */
+  private StagewriteException addFileOfValue(StagewriteException failure) {
+    Matcher text = UNCONVERTED_TEXT_PATTERN.matcher(String.valueOf(failure.getMessage()));
+    String textColumns =
+        input.columns().stream()
+            .filter(
+                column ->
+                    columnNames.contains(column.name()) && column.type().equals(SqlType.VARCHAR))
+            .map(column -> Sql.quoteIdentifier(column.name()))
+            .collect(Collectors.joining(", "));
+    if (input.files().size() < 2 || textColumns.isEmpty() || !text.find()) {
+      return failure;
+    }
+    String literal = Sql.quoteLiteral(text.group(2));
+    try (Engine engine = new Engine(fetcher.getScratchRoot(), 1)) {
+      Predicate<FetchedInput> hasValue =
+          part ->
+              !engine
+                  .query(
+                      "SELECT 1 FROM (%s) WHERE %s IN (%s) LIMIT 1"
+                          .formatted(part.getSelectSql(), literal, textColumns),
+                      row -> true)
+                  .isEmpty();
+      return hasValue.test(this)
+          ? new StagewriteException(
+              failure.getCode(),
+              "%s\nThe value %s occurs in %s"
+                  .formatted(failure.getMessage(), literal, findFirstFile(hasValue).location()),
+              failure.getCause())
+          : failure;
+    }
+  }
+
+  /** Bisects the files by a {@code condition} that holds for all of them together. */
+  private InputFile findFirstFile(Predicate<FetchedInput> condition) {
     List<InputFile> suspects = input.files();
-    Optional<StagewriteException> scanFailure = findScanFailure();
-    while (scanFailure.isPresent() && suspects.size() > 1) {
+    while (suspects.size() > 1) {
       List<InputFile> firstHalf = suspects.subList(0, suspects.size() / 2);
       try (FetchedInput half = fetcher.fetchInput(input.withFiles(firstHalf), columnNames)) {
-        Optional<StagewriteException> halfFailure = half.findScanFailure();
         suspects =
-            halfFailure.isPresent()
-                ? firstHalf
-                : suspects.subList(firstHalf.size(), suspects.size());
-        scanFailure = halfFailure.isPresent() ? halfFailure : scanFailure;
+            condition.test(half) ? firstHalf : suspects.subList(firstHalf.size(), suspects.size());
       }
     }
-    return scanFailure.isEmpty()
-        ? failure
-        : ParquetFooter.createCorruptException(suspects.get(0).location(), scanFailure.get());
+    return suspects.get(0);
   }
 
   private Optional<StagewriteException> findScanFailure() {

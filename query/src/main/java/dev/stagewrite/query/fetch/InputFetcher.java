@@ -140,6 +140,9 @@ public final class InputFetcher {
     if (file.crc32c() != null) {
       return readVerifiedFooter(file, file.crc32c());
     }
+    if (file.rowCount() != null) {
+      StatisticsVerifier.verifyFile(this, file, file.rowCount());
+    }
     return FooterCache.getFooter(
         environment.store(),
         file.attachmentName() == null ? file.location() : attachments.apply(file.attachmentName()),

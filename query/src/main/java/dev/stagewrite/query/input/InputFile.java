@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     file
  * @param deletes null unless an Iceberg delete file applies to the file
  * @param crc32c the checksum that a reader must verify, because the job replaces the file
+ * @param rowCount the row count in the manifest, if the job replaces a file that has no checksum. A
+ *     reader must verify it, and the statistics in the footer
  */
 public record InputFile(
     Location location,
@@ -34,7 +36,8 @@ public record InputFile(
     @JsonIgnore List<Long> rowGroupOffsets,
     @Nullable String attachmentName,
     @Nullable Deletes deletes,
-    @Nullable Integer crc32c) {
+    @Nullable Integer crc32c,
+    @Nullable Long rowCount) {
   /** The delete files of a data file, whose position deletes refer to it as {@code path}. */
   public record Deletes(String path, List<InputDelete> files) {}
 
@@ -71,6 +74,7 @@ public record InputFile(
         rowGroupOffsets,
         attachmentName,
         null,
+        null,
         null);
   }
 
@@ -91,7 +95,8 @@ public record InputFile(
         rowGroupOffsets,
         attachmentName,
         deletes,
-        crc32c);
+        crc32c,
+        rowCount);
   }
 
   /** Returns the same file with other deletes. */
@@ -106,11 +111,12 @@ public record InputFile(
         rowGroupOffsets,
         attachmentName,
         otherDeletes,
-        crc32c);
+        crc32c,
+        rowCount);
   }
 
-  /** Returns the same file with another checksum to verify. */
-  public InputFile withCrc32c(@Nullable Integer otherCrc32c) {
+  /** Returns the same file with another checksum and row count to verify. */
+  public InputFile withVerification(@Nullable Integer otherCrc32c, @Nullable Long otherRowCount) {
     return new InputFile(
         location,
         sizeBytes,
@@ -121,7 +127,8 @@ public record InputFile(
         rowGroupOffsets,
         attachmentName,
         deletes,
-        otherCrc32c);
+        otherCrc32c,
+        otherRowCount);
   }
 
   /** Returns the delete files that apply, ordered by location. */
@@ -148,7 +155,8 @@ public record InputFile(
         offsets,
         attachmentName,
         deletes,
-        crc32c);
+        crc32c,
+        rowCount);
   }
 
   /** Selects {@code count} row groups from {@code firstIndex}. */
@@ -163,7 +171,8 @@ public record InputFile(
         List.of(),
         attachmentName,
         deletes,
-        crc32c);
+        crc32c,
+        rowCount);
   }
 
   /** Returns the size of the byte range, or else of the file. */

@@ -317,6 +317,7 @@ public final class IcebergSource implements InputSource {
                       Objects.requireNonNullElse(file.splitOffsets(), List.of()),
                       null,
                       deletes == null ? null : deletes.findDeletes(file.location()),
+                      null,
                       null)));
         });
     if (isFiltered) {

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -84,7 +85,9 @@ final class RandomParquetFile {
     schema.getFields().forEach(field -> fillColumn(rows, field.asPrimitiveType(), random));
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(path))
-            .withExtraMetaData(java.util.Map.of("org.apache.spark.version", "4.0.0")).withConf(new Configuration(false))
+            // Only the INT96 of a microsecond writer reaches the readers as a timestamp.
+            .withExtraMetaData(Map.of("org.apache.spark.version", "4.0.0"))
+            .withConf(new Configuration(false))
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withType(schema)
             .withWriterVersion(isVersion2 ? WriterVersion.PARQUET_2_0 : WriterVersion.PARQUET_1_0)

@@ -1,0 +1,111 @@
+package dev.stagewrite.query.source;
+
+import static dev.stagewrite.query.source.InputFixture.assertInvalid;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.input.PinnedInput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Faults of a store or a file are reported with the object that shows them. */
+class InputEvidenceTest extends InputTestBase {
+  /** Denies access outside {@code s3://bucket/t/data}, and answers every HEAD with 404. */
+  private static final class GatewayStore extends InterceptingObjectStore {
+    private final ObjectStore delegate = new InMemoryObjectStore();
+
+    @Override
+    protected <T> T intercept(
+        Operation operation, Location location, Function<ObjectStore, T> request) {
+      if (!location.uri().startsWith("s3://bucket/t/data")) {
+        throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403");
+      }
+      return request.apply(delegate);
+    }
+
+    @Override
+    public Optional<ObjectInfo> headObject(Location location) {
+      return Optional.empty();
+    }
+  }
+
+  private static InputLocator.Content locateInput(String file, String input) {
+    ObjectStore store = new GatewayStore();
+    Location root = Location.parse("s3://bucket/t");
+    store.putObject(root.resolve(file), Payload.of(new byte[1]), WriteCondition.NONE);
+    return new InputLocator(Environment.of(store)).locateInput("t", List.of(root.resolve(input)));
+  }
+
+  @Test
+  void refusesDataFilesOfTableWhoseMetadataIsDenied() {
+    assertThat(locateInput("data/part-0.parquet", "data").files()).hasSize(1);
+    assertInvalid(
+        () ->
+            locateInput("data/00000-0-3f2504e0-4f89-41d3-9a0c-0305e82c3301-00001.parquet", "data"),
+        "data file of a table");
+  }
+
+  @Test
+  void confirmsAbsenceOfInputByGet() {
+    assertThatThrownBy(() -> locateInput("data/0.parquet", "data/0.parquet"))
+        .hasMessageContaining("gateway");
+    assertInvalid(() -> locateInput("data/0.parquet", "data/1.parquet"), "no files");
+  }
+
+  @Test
+  void namesFileOfValueThatCannotBeConverted() throws IOException {
+    for (int index = 0; index < 5; index++) {
+      fixture.writeParquet(
+          "in/" + index + ".parquet", "SELECT " + (index == 2 ? "'x'" : "NULL::VARCHAR") + " AS v");
+    }
+    for (String type : List.of("INTEGER", "DECIMAL(9,2)", "DATE")) {
+      assertThatThrownBy(() -> fixture.queryInput("in", "SELECT v::" + type + " FROM t"))
+          .hasMessageContaining("in/2.parquet");
+    }
+  }
+
+  @Test
+  void verifiesReplacedFileWithoutChecksumByItsStatistics() throws IOException {
+    Path path =
+        fixture.writeParquet(
+            "0.parquet",
+            "SELECT range::INT AS id, nullif(range, 1) * 0.25 AS fee, repeat('å', 300 * range) AS note, to_timestamp(range) AS seen_at, NULL::DATE AS due_on FROM range(3)");
+    assertThat(readVerifiedRows(3)).hasSize(3);
+    assertThatThrownBy(() -> readVerifiedRows(4)).hasMessageContaining("rowCount=3; expected 4");
+    fixture.editFooter(
+        path,
+        footer ->
+            footer
+                .setCreated_by("")
+                .getRow_groups()
+                .get(0)
+                .getColumns()
+                .get(0)
+                .getMeta_data()
+                .getStatistics()
+                .setMax_value(new byte[] {1, 0, 0, 0}));
+    assertThatThrownBy(() -> readVerifiedRows(3))
+        .hasMessageContainingAll("0.parquet", "'id' contradict");
+  }
+
+  private List<String> readVerifiedRows(long rowCount) {
+    PinnedInput input = fixture.openInput("0.parquet").pinInput(List.of());
+    InputFile file = input.files().get(0).withVerification(null, rowCount);
+    return fixture.readRows(input.withFiles(List.of(file)));
+  }
+}
