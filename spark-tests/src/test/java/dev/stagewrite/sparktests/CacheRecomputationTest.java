@@ -194,6 +194,63 @@ final class CacheRecomputationTest {
     assertPublished(flagged.union(others));
   }
 
+  @Test
+  void keepsACacheOfAPartlyComputedRdd(@TempDir Path dimension, @TempDir Path facts) {
+    Dataset<Row> base = toDataFrame(createFlaggedRows());
+    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
+    Dataset<Row> keyed =
+        base.withColumn("key", functions.udf(drawKey, DataTypes.LongType).apply()).cache();
+    keyed.first();
+    assertPublished(base.join(spark.range(2000), "id"));
+    createWriter(keyed, "overwrite").save(dimension.toString());
+    createWriter(keyed.join(spark.range(2000), "id"), "overwrite").save(facts.toString());
+    assertThat(readTable(spark, facts).except(readTable(spark, dimension)).count()).isZero();
+  }
+
+  @Test
+  void discardsACoalescedRddOfALostPartition() {
+    JavaRDD<Row> base = createFlaggedRows();
+    JavaRDD<Row> half = base.filter(row -> row.getBoolean(1)).coalesce(1).cache();
+    half.count();
+    SparkEnv.get().blockManager().removeBlock(new RDDBlockId(base.id(), 1), true);
+    assertPublished(toDataFrame(half).union(toDataFrame(base).where("NOT flag")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "recomputed", "lostDuringWrite"})
+  void publishesOneComputationOfACacheAndItsRdd(String fault, @TempDir Path directory) {
+    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
+    Dataset<Row> base =
+        spark
+            .range(0, 2000, 1, 2)
+            .withColumn(
+                "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
+            .cache();
+    base.count();
+    int baseId =
+        Collections.max(
+            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
+    Dataset<Row> flagged = toDataFrame(base.where("flag").javaRDD().cache());
+    flagged.count();
+    String marker = directory.resolve("evicted").toString();
+    if (fault.equals("lostDuringWrite")) {
+      flagged =
+          addFault(
+              flagged,
+              context -> {
+                if (claimMarker(marker)) {
+                  removePartition(baseId);
+                }
+              });
+    } else {
+      removePartition(baseId);
+    }
+    if (fault.equals("recomputed")) {
+      base.count();
+    }
+    assertPublished(flagged.union(base.where("NOT flag")));
+  }
+
   private static JavaRDD<Row> createFlaggedRows() {
     return spark.range(0, 2000, 1, 2).javaRDD().map(CacheRecomputationTest::drawRow).cache();
   }

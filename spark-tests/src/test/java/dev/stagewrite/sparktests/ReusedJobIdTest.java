@@ -4,24 +4,34 @@ import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.api.python.PythonBroadcast;
+import org.apache.spark.api.python.SimplePythonFunction;
+import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,6 +107,94 @@ final class ReusedJobIdTest {
   }
 
   @Test
+  void comparesTheValueButNotTheIdOfAPythonBroadcast() {
+    assertOnlyRetryIsSkipped(
+        day -> {
+          Broadcast<PythonBroadcast> broadcast = broadcastPickle(pickleInteger(day));
+          return capturePythonFunction(
+              pickleCall("core.broadcast", "_from_id", pickleInteger(broadcast.id())),
+              List.of(broadcast));
+        });
+  }
+
+  @Test
+  void comparesTheBroadcastsOfEqualPythonCommands() {
+    assertOnlyRetryIsSkipped(
+        day ->
+            capturePythonFunction(
+                pickleText("command"), List.of(broadcastPickle(pickleInteger(day)))));
+  }
+
+  @Test
+  void comparesTheNameButNotTheTrackingIdOfAPythonClass() {
+    assertOnlyRetryIsSkipped(
+        day ->
+            capturePythonFunction(
+                pickleCall(
+                    "cloudpickle.cloudpickle",
+                    "_make_skeleton_class",
+                    "N"
+                        + pickleText("Rate" + day)
+                        + "NN"
+                        + pickleText(UUID.randomUUID().toString())
+                        + "N"),
+                List.of()));
+  }
+
+  @Test
+  void comparesValuesThatAPythonFunctionCaptures() {
+    // MEMOIZE and BINGET pass the function to its state setter, and POP discards the result.
+    assertOnlyRetryIsSkipped(
+        day ->
+            capturePythonFunction(
+                pickleCall("cloudpickle.cloudpickle", "_make_function", "NN")
+                    + "\224"
+                    + pickleCall(
+                        "cloudpickle.cloudpickle", "_function_setstate", "h\0" + pickleInteger(day))
+                    + "0",
+                List.of()));
+  }
+
+  /** The tests have no Python worker, so a Java function only captures the Python function. */
+  private static Dataset<Row> capturePythonFunction(
+      String opcodes, List<Broadcast<PythonBroadcast>> broadcasts) {
+    SimplePythonFunction function =
+        new SimplePythonFunction(
+            encodePickle(opcodes), Map.of(), List.of(), "python", "3.12", broadcasts, null);
+    return spark
+        .range(1)
+        .map((MapFunction<Long, String>) id -> function.pythonVer(), Encoders.STRING())
+        .toDF();
+  }
+
+  private Broadcast<PythonBroadcast> broadcastPickle(String opcodes) {
+    try {
+      Path file =
+          Files.write(directory.resolve(UUID.randomUUID().toString()), encodePickle(opcodes));
+      return JavaSparkContext.fromSparkContext(spark.sparkContext())
+          .broadcast(new PythonBroadcast(file.toString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] encodePickle(String opcodes) {
+    return ("\200\5" + opcodes + ".").getBytes(ISO_8859_1);
+  }
+
+  private static String pickleCall(String module, String name, String arguments) {
+    return pickleText("pyspark." + module) + pickleText(name) + "\223(" + arguments + "tR";
+  }
+
+  private static String pickleText(String text) {
+    return "\214" + (char) text.length() + text;
+  }
+
+  private static String pickleInteger(long value) {
+    return "I" + value + "\n";
+  }
+
+  @Test
   void comparesEveryPathOfASource() {
     Stream.of("a1", "b1", "a2", "b2").forEach(this::writeInput);
     assertOnlyRetryIsSkipped(
@@ -141,6 +239,36 @@ final class ReusedJobIdTest {
   void refusesAnRddThatCannotBeCompared() {
     appendRows(spark.range(2).toDF().localCheckpoint());
     assertRefused(spark.range(3).toDF().localCheckpoint());
+  }
+
+  @Test
+  void refusesAnotherRddOfAMicroBatchAlsoInItsReplay() {
+    writeInput("input");
+    AtomicInteger acceptedCount = new AtomicInteger();
+    VoidFunction2<Dataset<Row>, Long> writer =
+        (rows, batchId) -> {
+          Dataset<Row> first = rows.localCheckpoint();
+          appendRows(first);
+          appendRows(first);
+          acceptedCount.incrementAndGet();
+          appendRows(rows.selectExpr("id + 1 AS id").localCheckpoint());
+        };
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(
+              () ->
+                  spark
+                      .readStream()
+                      .schema("id long")
+                      .parquet(directory + "/input")
+                      .writeStream()
+                      .foreachBatch(writer)
+                      .option("checkpointLocation", directory + "/checkpoint")
+                      .trigger(Trigger.AvailableNow())
+                      .start()
+                      .awaitTermination())
+          .hasMessageContainingAll("committed by another query", "version 1");
+    }
+    assertThat(acceptedCount).hasValue(2);
   }
 
   @Test

@@ -131,9 +131,12 @@ final class StoreAndCatalogTest {
       spark.sql("REFRESH TABLE " + name);
       assertRows(spark, "", 20);
 
-      createWriter(
-              spark.sql("SELECT * FROM " + name + " VERSION AS OF " + firstSnapshotId), "overwrite")
-          .save(TABLE);
+      DataFrameWriter<Row> restoringWriter =
+          createWriter(
+              spark.sql("SELECT * FROM " + name + " VERSION AS OF " + firstSnapshotId),
+              "overwrite");
+      assertThatThrownBy(() -> restoringWriter.save(TABLE)).hasMessageContaining("base-version=3");
+      restoringWriter.option("base-version", 3).save(TABLE);
       spark.sql("REFRESH TABLE " + name);
       assertRows(spark, "", 10);
     }

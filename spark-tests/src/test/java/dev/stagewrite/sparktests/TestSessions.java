@@ -92,7 +92,7 @@ final class TestSessions {
     Thread.interrupted();
   }
 
-  private static String getMetadataFile(Path table) {
+  static String getMetadataFile(Path table) {
     return table.resolve("metadata/" + readPointer(table) + ".metadata.json").toString();
   }
 }

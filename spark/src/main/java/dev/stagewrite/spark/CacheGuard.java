@@ -7,12 +7,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -71,12 +76,7 @@ final class CacheGuard {
     List<CachedRDDBuilder> builders = listGuardedCaches(session, query);
     for (CachedRDDBuilder builder : builders) {
       if (!isReproducible(builder.logicalPlan())) {
-        long rowCount =
-            builder
-                .cachedColumnBuffers()
-                .toJavaRDD()
-                .map(batch -> (long) batch.numRows())
-                .fold(0L, Long::sum);
+        long rowCount = countRows(builder);
         // An earlier recomputation matters only if another cache may derive from the lost rows.
         caches.add(
             new FilledCache(
@@ -84,6 +84,41 @@ final class CacheGuard {
         locations.add(CacheLocations.readLocations(builder.cachedColumnBuffers()));
       }
     }
+  }
+
+  /** Computes the missing partitions of {@code cache}, and returns its row count. */
+  static long countRows(CachedRDDBuilder cache) {
+    return cache
+        .cachedColumnBuffers()
+        .toJavaRDD()
+        .map(batch -> (long) batch.numRows())
+        .fold(0L, Long::sum);
+  }
+
+  /**
+   * Returns the irreproducible caches that {@code query} reads both as a DataFrame and through an
+   * RDD, by the RDD of their buffers.
+   */
+  static Map<RDD<?>, CachedRDDBuilder> findCachesReadByRdds(
+      SparkSession session, LogicalPlan query) {
+    Set<RDD<?>> rdds = PlanNodes.listInputRdds(query, rdd -> true);
+    Set<String> names =
+        rdds.stream()
+            .filter(RddGraph::isPersisted)
+            .map(RDD::name)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
+    Map<RDD<?>, CachedRDDBuilder> cacheByRdd = new HashMap<>();
+    if (!names.isEmpty()) {
+      PlanNodes.listOperators(query)
+          .flatMap(plan -> findCache(session, plan).stream())
+          // cachedColumnBuffers() would start to compute any other cache.
+          .filter(
+              cache -> names.contains(cache.cachedName()) && !isReproducible(cache.logicalPlan()))
+          .forEach(cache -> cacheByRdd.put(cache.cachedColumnBuffers(), cache));
+    }
+    cacheByRdd.keySet().retainAll(rdds);
+    return cacheByRdd;
   }
 
   /** Returns the caches that the query scans itself, and nested ones that have several scans. */

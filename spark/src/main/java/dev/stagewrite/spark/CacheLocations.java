@@ -2,8 +2,10 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkEnv;
@@ -20,15 +22,28 @@ import org.apache.spark.storage.RDDBlockId;
  */
 record CacheLocations(int rddId, Set<Set<BlockManagerId>> replicaSets, boolean isComplete) {
   static CacheLocations readLocations(RDD<?> rdd) {
+    Set<Set<BlockManagerId>> replicaSets = new HashSet<>(listReplicas(rdd));
+    boolean isComplete = !replicaSets.remove(Set.of());
+    return new CacheLocations(rdd.id(), replicaSets, isComplete);
+  }
+
+  static BitSet readStoredIndexes(RDD<?> rdd) {
+    List<Set<BlockManagerId>> replicas = listReplicas(rdd);
+    BitSet indexes = new BitSet();
+    IntStream.range(0, replicas.size())
+        .filter(index -> !replicas.get(index).isEmpty())
+        .forEach(indexes::set);
+    return indexes;
+  }
+
+  private static List<Set<BlockManagerId>> listReplicas(RDD<?> rdd) {
     BlockId[] ids =
         IntStream.range(0, rdd.getNumPartitions())
             .mapToObj(index -> new RDDBlockId(rdd.id(), index))
             .toArray(BlockId[]::new);
-    Set<Set<BlockManagerId>> replicaSets = new HashSet<>();
-    asJava(SparkEnv.get().blockManager().master().getLocations(ids))
-        .forEach(replicas -> replicaSets.add(Set.copyOf(asJava(replicas))));
-    boolean isComplete = !replicaSets.remove(Set.of());
-    return new CacheLocations(rdd.id(), replicaSets, isComplete);
+    return asJava(SparkEnv.get().blockManager().master().getLocations(ids)).stream()
+        .map(replicas -> Set.copyOf(asJava(replicas)))
+        .toList();
   }
 
   /** Throws if every executor that held one of the partitions is lost. */

@@ -1,7 +1,10 @@
 package dev.stagewrite.spark;
 
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableIdentity;
 import java.util.Set;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.write.BatchWrite;
@@ -14,10 +17,14 @@ import org.apache.spark.sql.types.StructType;
 final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
   private final JobRequest request;
   private final CacheGuard caches;
+  private final SparkSession session;
+  private final LogicalPlan query;
 
-  ExecutionTable(JobRequest request, CacheGuard caches) {
+  ExecutionTable(JobRequest request, CacheGuard caches, SparkSession session, LogicalPlan query) {
     this.request = request;
     this.caches = caches;
+    this.session = session;
+    this.query = query;
   }
 
   @Override
@@ -48,10 +55,15 @@ final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
 
   @Override
   public BatchWrite toBatch() {
+    TableIdentity identity = new TableIdentity(request.table(), request.initialHead());
+    // An append replaces no commit.
+    Set<Long> readVersions =
+        request
+            .initialHead()
+            .filter(head -> request.mode() != WriteMode.APPEND)
+            .map(head -> IndirectReads.findVersions(session, query, new TableReads(identity, head)))
+            .orElseGet(Set::of);
     return new JobWrite(
-        request.withScans(
-            RunningQuery.listSnapshotIds(
-                new TableIdentity(request.table(), request.initialHead()))),
-        caches);
+        request.withScans(RunningQuery.listSnapshotIds(identity), readVersions), caches);
   }
 }

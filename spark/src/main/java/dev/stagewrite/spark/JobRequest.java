@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.spark.sql.types.StructType;
 
@@ -30,6 +31,7 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param initialHead the table's head before the query started
  * @param scannedSnapshotIds the snapshots of the table that the query itself reads
+ * @param readVersions the versions of the table from which an overwrite's rows derive
  */
 record JobRequest(
     Table table,
@@ -39,14 +41,15 @@ record JobRequest(
     Optional<TableHead> initialHead,
     QuerySignature signature,
     String queryDigest,
-    List<String> scannedSnapshotIds) {
+    List<String> scannedSnapshotIds,
+    Set<Long> readVersions) {
   private static final String QUERY_OPTION = "queryDigest";
 
   /**
    * Returns a copy that knows the query's scans of the table. Throws CONFLICT if one of them is out
    * of date, unless the user declared a base version.
    */
-  JobRequest withScans(List<String> snapshotIds) {
+  JobRequest withScans(List<String> snapshotIds, Set<Long> versions) {
     if (options.baseVersion() == null && initialHead.isPresent()) {
       String currentId = Long.toString(initialHead.get().metadata().currentSnapshot().snapshotId());
       if (!snapshotIds.stream().allMatch(currentId::equals)) {
@@ -61,7 +64,7 @@ record JobRequest(
       }
     }
     return new JobRequest(
-        table, options, mode, schema, initialHead, signature, queryDigest, snapshotIds);
+        table, options, mode, schema, initialHead, signature, queryDigest, snapshotIds, versions);
   }
 
   /**
@@ -70,7 +73,12 @@ record JobRequest(
    */
   long getBaseVersion() {
     return Objects.requireNonNullElse(
-        options.baseVersion(), initialHead.map(TableHead::getCurrentVersion).orElse(0L));
+        options.baseVersion(),
+        initialHead.map(head -> IndirectReads.getBaseVersion(head, readVersions)).orElse(0L));
+  }
+
+  long getInitialVersion() {
+    return initialHead.map(TableHead::getCurrentVersion).orElse(0L);
   }
 
   TableDefinition assignDefinition(Optional<TableHead> head) {

@@ -11,6 +11,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.spark.task.TaskResult;
 import dev.stagewrite.spark.task.TaskWriterFactory;
 import java.util.Locale;
@@ -141,6 +142,15 @@ final class JobWrite implements BatchWrite {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());
       // Another driver may have committed the job meanwhile.
       request.checkCommittedQuery();
+      // A dynamic overwrite on an earlier base has not seen the changes of other partitions.
+      if (request.mode() == WriteMode.OVERWRITE
+          || request.getBaseVersion() + 1 == result.version()) {
+        request
+            .initialHead()
+            .ifPresent(
+                head ->
+                    IndirectReads.recordSuccessor(head, request.readVersions(), result.version()));
+      }
       LOGGER.info(
           "job={} version={} rowCount={} fileCount={} is committed",
           jobId,
@@ -154,14 +164,24 @@ final class JobWrite implements BatchWrite {
             ErrorCode.CONFLICT,
             String.format(
                 Locale.ROOT,
-                "Commit of job '%s' refused: table %s changed after baseVersion=%d, or another driver reopened the job. Nothing was published; run the write again",
+                "Commit of job '%s' refused: table %s changed after baseVersion=%d, or another driver reopened the job. Nothing was published; %s",
                 jobId,
                 request.table().getLocation(),
-                request.getBaseVersion()),
+                request.getBaseVersion(),
+                formatRemedy()),
             e);
       }
       throw e;
     }
+  }
+
+  private String formatRemedy() {
+    return request.options().baseVersion() != null
+            || request.getBaseVersion() == request.getInitialVersion()
+        ? "run the write again"
+        : "its rows may derive from an earlier version, which this application read through collect(), an RDD, a checkpoint, file paths or time travel. Run REFRESH TABLE and read the table again, or set base-version="
+            + request.getInitialVersion()
+            + " to replace the later changes";
   }
 
   private void awaitCollection() {

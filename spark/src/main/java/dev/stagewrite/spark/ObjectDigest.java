@@ -22,7 +22,6 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.util.AccumulatorV2;
 import org.apache.spark.util.Utils;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** A SHA-256 digest of text, bytes and Java objects, including functions and what they capture. */
 final class ObjectDigest {
@@ -93,19 +92,14 @@ final class ObjectDigest {
     }
 
     @Override
-    protected Object replaceObject(Object value) {
+    protected Object replaceObject(Object value) throws IOException {
       if (value instanceof SerializedLambda lambda) {
         addClass(lambda.getImplClass().replace('/', '.'));
       } else if (value instanceof Broadcast<?> broadcast) {
         addObject(broadcast.value());
         return "Broadcast";
       } else if (value instanceof PythonFunction function) {
-        byte[] command = new byte[function.command().size()];
-        int index = 0;
-        for (Object element : CollectionConverters.asJava(function.command())) {
-          command[index++] = (Byte) element;
-        }
-        return command;
+        return PythonDigest.computeFunctionDigest(function);
       } else if (value instanceof AccumulatorV2 || value instanceof SparkSession) {
         return value.getClass().getName();
       }

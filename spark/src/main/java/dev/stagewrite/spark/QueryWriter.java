@@ -48,6 +48,7 @@ final class QueryWriter {
   /** Handles a job that has ended. Throws unless it committed the same query. */
   void skipWrite() {
     long version = request.checkCommittedQuery();
+    MicroBatchWrites.recordWrite((SparkSession) rows.sparkSession(), request, query);
     LOGGER.warn("job={} was already committed as version {}; nothing is written", jobId, version);
     // A stateful stream commits its state only if the micro-batch is consumed.
     if (PlanNodes.listInputRdds(query, rdd -> true).stream()
@@ -66,6 +67,7 @@ final class QueryWriter {
       for (int executionCount = 1; !isCommitted; executionCount++) {
         isCommitted = tryExecution(session, executionCount);
       }
+      MicroBatchWrites.recordWrite(session, request, query);
     } finally {
       if (!isCommitted && request.options().isJobIdGenerated()) {
         abortJob();
@@ -99,7 +101,10 @@ final class QueryWriter {
             e);
       }
       LOGGER.warn("job={} executionCount={} is repeated: {}", jobId, executionCount, reason);
-      CacheGuard.clearCaches(session, query, cache -> true);
+      // An RDD would keep reading the former buffers of a cleared cache.
+      if (CacheGuard.findCachesReadByRdds(session, query).isEmpty()) {
+        CacheGuard.clearCaches(session, query, cache -> true);
+      }
       return false;
     }
   }
@@ -108,7 +113,7 @@ final class QueryWriter {
     CacheGuard caches = new CacheGuard(session, query);
     DataSourceV2Relation target =
         DataSourceV2Relation.create(
-            new ExecutionTable(request, caches), Option.empty(), Option.empty());
+            new ExecutionTable(request, caches, session, query), Option.empty(), Option.empty());
     planQuery(
             session,
             AppendData.byName(target, query, scala.collection.immutable.Map$.MODULE$.empty()))

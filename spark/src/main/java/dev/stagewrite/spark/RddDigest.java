@@ -9,9 +9,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
+import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.api.python.PythonRDD;
 import org.apache.spark.rdd.CoalescedRDD;
 import org.apache.spark.rdd.HadoopRDD;
@@ -31,6 +33,17 @@ final class RddDigest {
    * kind of RDD is equal only to itself, or to a replay of the same micro-batch.
    */
   static void addLineage(ObjectDigest digest, RDD<?> root) {
+    findDefinitions(root)
+        .ifPresentOrElse(
+            definitions -> definitions.forEach(digest::addObject),
+            () -> digest.addText(formatIdentity(root)));
+  }
+
+  static boolean isComparable(RDD<?> root) {
+    return findDefinitions(root).isPresent();
+  }
+
+  private static Optional<List<Object>> findDefinitions(RDD<?> root) {
     Map<RDD<?>, Integer> indexByRdd = new HashMap<>();
     List<Object> definitions = new ArrayList<>();
     Deque<RDD<?>> pending = new ArrayDeque<>(List.of(root));
@@ -45,11 +58,10 @@ final class RddDigest {
           pending.push(dependency.rdd());
         }
       } else {
-        digest.addText(formatIdentity(root));
-        return;
+        return Optional.empty();
       }
     }
-    definitions.forEach(digest::addObject);
+    return Optional.of(definitions);
   }
 
   /** Returns false if the definition of {@code rdd} is unknown. */
@@ -60,7 +72,13 @@ final class RddDigest {
       for (Partition partition : rdd.partitions()) {
         rows.addAll(asJava(((ParallelCollectionPartition<?>) partition).values()));
       }
-      return definitions.add(rows);
+      boolean isPickled =
+          rows.stream().allMatch(byte[].class::isInstance)
+              && definitions.stream().anyMatch(PythonFunction.class::isInstance);
+      return definitions.add(
+          isPickled
+              ? PythonDigest.computeRowDigest(rows.stream().map(byte[].class::cast).toList())
+              : rows);
     }
     if (rdd.getClass() == MapPartitionsRDD.class) {
       return definitions.add(readField(rdd, "f"));
@@ -87,9 +105,9 @@ final class RddDigest {
 
   private static String formatIdentity(RDD<?> rdd) {
     SparkContext context = rdd.sparkContext();
-    String batchId = context.getLocalProperty("streaming.sql.batchId");
+    String batchId = context.getLocalProperty(MicroBatchWrites.BATCH_ID_PROPERTY);
     return batchId == null
         ? context.applicationId() + " " + context.startTime() + " " + rdd.id()
-        : context.getLocalProperty("sql.streaming.queryId") + " " + batchId;
+        : context.getLocalProperty(MicroBatchWrites.QUERY_ID_PROPERTY) + " " + batchId;
   }
 }

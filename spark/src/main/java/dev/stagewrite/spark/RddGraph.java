@@ -32,7 +32,11 @@ final class RddGraph {
   /** The RDDs and shuffles that were computed from one RDD. */
   record Descendants(Set<RDD<?>> rdds, Set<Integer> shuffleIds) {}
 
-  RddGraph(LogicalPlan plan) {
+  /**
+   * {@code cacheRdds} are the RDDs of the lineage that {@code plan} also reads as cached
+   * DataFrames.
+   */
+  RddGraph(LogicalPlan plan, Set<RDD<?>> cacheRdds) {
     rdds =
         PlanNodes.listInputRdds(plan, rdd -> true).stream()
             .sorted(Comparator.<RDD<?>>comparingInt(RDD::id).reversed())
@@ -42,6 +46,7 @@ final class RddGraph {
         PlanNodes.listOperators(plan)
             .anyMatch(operator -> operator instanceof CTERelationRef || operator instanceof Join);
     PlanNodes.listScannedRdds(plan).forEach(rdd -> addReaders(rdd, canRepeatScans ? 2 : 1));
+    cacheRdds.forEach(rdd -> addReaders(rdd, 1));
     for (RDD<?> rdd : rdds) {
       int readerCount =
           rdd instanceof CartesianRDD<?, ?>

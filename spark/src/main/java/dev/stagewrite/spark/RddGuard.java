@@ -52,6 +52,7 @@ final class RddGuard {
   private static final class Losses {
     private final Set<String> executorIds = new HashSet<>();
     private int removalCount;
+    private long recomputedRowCount;
 
     // What existed at the last loss, and has not been discarded since.
     private final Set<Integer> rddIds = new HashSet<>();
@@ -73,6 +74,16 @@ final class RddGuard {
       shuffleIds.addAll(asJava(getTracker().shuffleStatuses()).keySet());
       lastAccumulatorId = AccumulatorContext.newId();
       lastRddId = context.newRddId();
+    }
+
+    /** The statistics of a cached DataFrame also show a loss that Spark has already repaired. */
+    void recordRecomputation(SparkContext context, CachedRDDBuilder cache) {
+      long rowCount = CacheGuard.countRows(cache);
+      long excessRowCount = cache.rowCountStats().sum() - rowCount;
+      if (excessRowCount != recomputedRowCount) {
+        recomputedRowCount = excessRowCount;
+        recordLoss(context);
+      }
     }
 
     /** Returns false if all rows of {@code cache} were computed after the last loss. */
@@ -97,17 +108,17 @@ final class RddGuard {
   /** Fills the persisted RDDs that the analyzed plan {@code query} reads. */
   RddGuard(SparkSession session, LogicalPlan query) {
     context = session.sparkContext();
-    RddGraph graph = new RddGraph(query);
+    Map<RDD<?>, CachedRDDBuilder> cacheByRdd = CacheGuard.findCachesReadByRdds(session, query);
+    RddGraph graph = new RddGraph(query, cacheByRdd.keySet());
     List<RDD<?>> sharedRdds = graph.listSharedRdds();
     for (RDD<?> rdd : sharedRdds) {
       Losses losses = LOSSES_BY_RDD.computeIfAbsent(rdd, key -> new Losses());
       synchronized (losses) {
         CacheLocations initial = CacheLocations.readLocations(rdd);
         int removalCount = SchedulerHistory.loadHistory(context).getRemovalCount(rdd.id());
-        // A partition that was never computed is missing too, but so is what derives from it.
         if (losses.executorIds.addAll(listLostExecutors(rdd))
             || losses.removalCount != removalCount
-            || !initial.isComplete()) {
+            || MissingPartitions.canBeLost(rdd)) {
           losses.recordLoss(context);
         }
         locations.add(initial);
@@ -116,6 +127,10 @@ final class RddGuard {
           removalCount = SchedulerHistory.loadHistory(context).getRemovalCount(rdd.id());
           losses.recordLoss(context);
           rdd.count();
+        }
+        CachedRDDBuilder cache = cacheByRdd.get(rdd);
+        if (cache != null) {
+          losses.recordRecomputation(context, cache);
         }
         losses.removalCount = removalCount;
         removalCountByRdd.put(rdd, removalCount);
@@ -144,8 +159,7 @@ final class RddGuard {
       return endedIds;
     }
     Set<String> usedIds = new HashSet<>();
-    for (StageData stage :
-        asJava(store.stageList(List.of(), false, false, new double[0], List.of()))) {
+    for (StageData stage : SchedulerHistory.listStages(context)) {
       if (stage.rddIds().contains(rdd.id())) {
         usedIds.addAll(asJava(store.executorSummary(stage.stageId(), stage.attemptId())).keySet());
       }

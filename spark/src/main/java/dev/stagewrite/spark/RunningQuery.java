@@ -19,6 +19,8 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the running query's plan, and its scans of one table through Iceberg's Spark runtime. */
 final class RunningQuery {
+  private static final String SNAPSHOT_PROPERTY = "current-snapshot-id";
+
   private RunningQuery() {}
 
   /**
@@ -26,14 +28,19 @@ final class RunningQuery {
    * query's thread. A scan behind an RDD or a checkpoint is not part of the plan.
    */
   static List<String> listSnapshotIds(TableIdentity table) {
-    return findRelations(getExecution().optimizedPlan())
-        .map(relation -> relation.table().properties())
-        .filter(properties -> isTableRoot(table, properties.get("location")))
-        .flatMap(properties -> Stream.ofNullable(properties.get("current-snapshot-id")))
+    return listRelations(table)
+        .map(relation -> relation.table().properties().get(SNAPSHOT_PROPERTY))
         .toList();
   }
 
-  private static boolean isTableRoot(TableIdentity identity, @Nullable String text) {
+  /** Returns the Iceberg relations of {@code table}. Must run on the query's thread. */
+  static Stream<DataSourceV2Relation> listRelations(TableIdentity table) {
+    return findRelations(getExecution().optimizedPlan())
+        .filter(relation -> isTableRoot(table, relation.table().properties().get("location")))
+        .filter(relation -> relation.table().properties().containsKey(SNAPSHOT_PROPERTY));
+  }
+
+  static boolean isTableRoot(TableIdentity identity, @Nullable String text) {
     if (text == null) {
       return false;
     }

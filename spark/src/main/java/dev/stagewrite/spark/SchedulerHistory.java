@@ -1,9 +1,12 @@
 package dev.stagewrite.spark;
 
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -11,16 +14,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.LiveListenerBus$;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerBlockUpdated;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.SparkListenerUnpersistRDD;
+import org.apache.spark.status.api.v1.StageData;
 import org.apache.spark.storage.RDDBlockId;
 
 /** Records what Spark does not keep, from the first write of an application on. Thread-safe. */
 final class SchedulerHistory extends SparkListener {
+  private static final String HISTORY_QUEUE = "stagewrite";
+  private static final String STATUS_QUEUE = LiveListenerBus$.MODULE$.APP_STATUS_QUEUE();
   private static final Map<SparkContext, SchedulerHistory> HISTORY_BY_CONTEXT = new WeakHashMap<>();
 
   private final Map<Integer, Integer> removalCountByRddId = new ConcurrentHashMap<>();
@@ -39,6 +46,11 @@ final class SchedulerHistory extends SparkListener {
   /** Not a record, since listeners of other libraries may convert it to JSON. */
   private static final class Barrier implements SparkListenerEvent {
     private final CountDownLatch arrival = new CountDownLatch(1);
+    private final String queueName;
+
+    Barrier(String queueName) {
+      this.queueName = queueName;
+    }
 
     @Override
     public boolean logEvent() {
@@ -46,21 +58,56 @@ final class SchedulerHistory extends SparkListener {
     }
   }
 
+  private static final class BarrierListener extends SparkListener {
+    private final String queueName;
+
+    BarrierListener(String queueName) {
+      this.queueName = queueName;
+    }
+
+    @Override
+    public void onOtherEvent(SparkListenerEvent event) {
+      if (event instanceof Barrier barrier && barrier.queueName.equals(queueName)) {
+        barrier.arrival.countDown();
+      }
+    }
+  }
+
   private SchedulerHistory() {}
 
   /** Returns the history, with every event that Spark posted before this call. */
   static SchedulerHistory loadHistory(SparkContext context) {
+    return awaitQueue(context, HISTORY_QUEUE);
+  }
+
+  /**
+   * Waits until Spark's stores of stages and executions have every event posted before this call.
+   */
+  static void awaitStatusStore(SparkContext context) {
+    awaitQueue(context, STATUS_QUEUE);
+  }
+
+  /** Returns the stages that Spark retains, also from before the first write. */
+  static List<StageData> listStages(SparkContext context) {
+    return asJava(
+        context.statusStore().stageList(List.of(), false, false, new double[0], List.of()));
+  }
+
+  private static SchedulerHistory awaitQueue(SparkContext context, String queueName) {
     SchedulerHistory history;
     synchronized (HISTORY_BY_CONTEXT) {
       history = HISTORY_BY_CONTEXT.get(context);
       if (history == null) {
         history = new SchedulerHistory();
         // In a shared queue, a slow listener would make Spark drop events.
-        context.listenerBus().addToQueue(history, "stagewrite");
+        context.listenerBus().addToQueue(history, HISTORY_QUEUE);
+        for (String name : List.of(HISTORY_QUEUE, STATUS_QUEUE)) {
+          context.listenerBus().addToQueue(new BarrierListener(name), name);
+        }
         HISTORY_BY_CONTEXT.put(context, history);
       }
     }
-    Barrier barrier = new Barrier();
+    Barrier barrier = new Barrier(queueName);
     try {
       do {
         context.assertNotStopped();
@@ -129,12 +176,5 @@ final class SchedulerHistory extends SparkListener {
   @Override
   public void onUnpersistRDD(SparkListenerUnpersistRDD event) {
     removalCountByRddId.merge(event.rddId(), 1, Integer::sum);
-  }
-
-  @Override
-  public void onOtherEvent(SparkListenerEvent event) {
-    if (event instanceof Barrier barrier) {
-      barrier.arrival.countDown();
-    }
   }
 }

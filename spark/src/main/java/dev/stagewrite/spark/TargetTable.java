@@ -154,7 +154,8 @@ final class TargetTable implements SupportsWrite {
             head,
             QuerySignature.of(rows.queryExecution().analyzed()),
             QueryDigest.computeDigest(rows.queryExecution().analyzed()),
-            List.of());
+            List.of(),
+            Set.of());
     if (hasJobEnded) {
       new QueryWriter(request, rows).skipWrite();
       return;

@@ -1,0 +1,160 @@
+package dev.stagewrite.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.TableIdentity;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
+import org.apache.iceberg.Snapshot;
+import org.apache.spark.paths.SparkPath;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.FileScanRDD;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
+
+/** Finds the versions of one table that a scan read. Version 0 stands for an unknown one. */
+record TableReads(TableIdentity identity, TableHead head) {
+  /** A name with '#' is a metadata table. */
+  private static final Pattern ICEBERG_SCAN =
+      Pattern.compile("IcebergScan\\(table=([^#\\n]*?), schemaId=\\d+, snapshotId=(-?\\d+)");
+
+  private static final Pattern FILE_SCAN = Pattern.compile("Location: \\w+ \\[([^,\\]\\n]+)");
+  private static final Pattern DATA_PATH = Pattern.compile("/data(/|$)");
+
+  /** Takes a relation of this table, which {@code VERSION AS OF} may have pinned. */
+  Stream<Long> listRelationVersions(DataSourceV2Relation relation) {
+    return callGetter(relation.table(), "snapshotId").map(this::getVersion).stream();
+  }
+
+  Stream<Long> listFileScanVersions(LogicalPlan operator) {
+    return operator instanceof LogicalRelation scan
+            && scan.relation() instanceof HadoopFsRelation files
+            && asJava(files.location().rootPaths()).stream()
+                .anyMatch(path -> containsPath(path.toString()))
+        ? listFileVersions(
+            Stream.of(files.inputFiles()).map(file -> SparkPath.fromUrlString(file).toPath()))
+        : Stream.empty();
+  }
+
+  Stream<Long> listRddVersions(RDD<?> rdd) {
+    if (rdd instanceof FileScanRDD scan) {
+      return listFileVersions(
+          asJava(scan.filePartitions()).stream()
+              .flatMap(partition -> Stream.of(partition.files()))
+              .map(file -> file.toPath()));
+    }
+    if (!(rdd instanceof DataSourceRDD)) {
+      return Stream.empty();
+    }
+    return Stream.of(rdd.partitions())
+        .flatMap(
+            partition -> asJava(((DataSourceRDDPartition) partition).inputPartitions()).stream())
+        .findFirst()
+        .filter(input -> input.getClass().getName().endsWith(".spark.source.SparkInputPartition"))
+        .flatMap(input -> callGetter(input, "table"))
+        .filter(
+            table ->
+                RunningQuery.isTableRoot(
+                    identity, (String) callGetter(table, "location").orElse(null)))
+        .flatMap(table -> callGetter(table, "currentSnapshot"))
+        .flatMap(snapshot -> callGetter(snapshot, "snapshotId"))
+        .map(this::getVersion)
+        .stream();
+  }
+
+  /** Spark keeps only the text of an earlier execution's plan. */
+  List<Long> listExecutionVersions(SQLExecutionUIData execution) {
+    String plan = execution.physicalPlanDescription();
+    return Stream.concat(
+            ICEBERG_SCAN
+                .matcher(plan)
+                .results()
+                .flatMap(
+                    scan -> findVersion(scan.group(1), Long.parseLong(scan.group(2))).stream()),
+            // The text has only the first path of a scan.
+            FILE_SCAN
+                .matcher(plan)
+                .results()
+                .filter(scan -> isDataPath(scan.group(1)))
+                .map(
+                    scan ->
+                        getLatestVersion(
+                            snapshot -> snapshot.timestampMillis() <= execution.submissionTime())))
+        .toList();
+  }
+
+  /** Returns empty for another table, also for a dropped one at the same location. */
+  private Optional<Long> findVersion(String tableName, long snapshotId) {
+    boolean isOwnSnapshot =
+        head.metadata().snapshot(snapshotId) != null
+            || head.findSnapshotsWithExpiredParent().stream()
+                .anyMatch(child -> child.parentId() == snapshotId || containsPath(tableName));
+    return isOwnSnapshot ? Optional.of(getVersion(snapshotId)) : Optional.empty();
+  }
+
+  /** Returns the latest version that added one of {@code files}, whose paths contain job ids. */
+  private Stream<Long> listFileVersions(Stream<Path> files) {
+    Set<String> segments =
+        files
+            .map(file -> file.getParent().toString())
+            .distinct()
+            .filter(this::isDataPath)
+            .flatMap(directory -> Stream.of(directory.replaceFirst(".*/data/", "").split("/", -1)))
+            .collect(Collectors.toSet());
+    return segments.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            getLatestVersion(
+                snapshot -> segments.contains(snapshot.summary().get(TableHead.JOB_ID_PROPERTY))));
+  }
+
+  private long getVersion(Object snapshotId) {
+    return getLatestVersion(snapshot -> snapshotId.equals(snapshot.snapshotId()));
+  }
+
+  private long getLatestVersion(Predicate<Snapshot> condition) {
+    return head.metadata().snapshots().stream()
+        .filter(condition)
+        .mapToLong(Snapshot::sequenceNumber)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isDataPath(String path) {
+    return DATA_PATH.matcher(path).find() && containsPath(path);
+  }
+
+  private boolean containsPath(String path) {
+    try {
+      return path.contains("/") && identity.containsLocation(Location.parse(path));
+    } catch (StagewriteException e) {
+      return false; // The connector writes no table in that file system.
+    }
+  }
+
+  /** The connector's own Iceberg classes are relocated, so it cannot name those of the runtime. */
+  private static Optional<Object> callGetter(Object target, String name) {
+    try {
+      Method getter = target.getClass().getMethod(name);
+      getter.setAccessible(true);
+      return Optional.ofNullable(getter.invoke(target));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Method '" + name + "' of " + target + " failed", e);
+    }
+  }
+}
