@@ -209,6 +209,20 @@ def test_clear_replaces_running_job(airflow, cluster, tmp_path):
     assert cluster.read_rows(tmp_path / "ledger", "SELECT charge FROM t") == [[200]]
 
 
+def test_task_marked_failed_publishes_nothing(airflow, cluster, client, tmp_path):
+    write_shipments(tmp_path, "2025-01-10", "1,acme,10\n")
+    with cluster.pause_worker():
+        run = DagRun(airflow, "nightly_invoices", "2025-01-10", tmp_path)
+        wait_until(lambda: "RUNNING, 0 rows" in run.read_log("append_shipments", 1))
+        airflow.call_api("PATCH", run.path, state="failed")
+        wait_until(lambda: "The job continues" in run.read_log("append_shipments", 1))
+
+    table = f"file://{tmp_path}/ledger"
+    (job_id,) = client.list_job_ids(table)
+    client.follow_job(table, job_id)
+    assert client.get_history(table) == []
+
+
 def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path):
     run = DagRun(airflow, "crashing", "2025-01-09", tmp_path)
 

@@ -1,5 +1,6 @@
 """Retries and clears of a scheduler's task, against a real cluster."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -193,6 +194,58 @@ def test_refuses_query_of_map_index_after_gap(client, table, dag_id):
     other_run_key = (dag_id, "load", "run-2")
     publish_once(client, query, replace(INITIAL, task_key=other_run_key, map_index=0))
     assert list_row_counts(client, table) == [1, 2]
+
+
+def test_concurrent_equal_map_indexes_append_at_most_once(client, table, monkeypatch):
+    barrier = threading.Barrier(2, timeout=180)
+    list_job_ids = client.list_job_ids
+
+    def list_job_ids_concurrently(*arguments):
+        job_ids = list_job_ids(*arguments)
+        barrier.wait()
+        return job_ids
+
+    monkeypatch.setattr(client, "list_job_ids", list_job_ids_concurrently)
+    query = create_query(table, "append", 1)
+    with ThreadPoolExecutor(2) as executor:
+        futures = [
+            executor.submit(
+                publish_once, client, query, replace(INITIAL, map_index=index)
+            )
+            for index in range(2)
+        ]
+    errors = [future.exception() for future in futures if future.exception()]
+    assert errors
+    for error in errors:
+        assert isinstance(
+            error, stagewrite.JobAbortedError | stagewrite.InvalidInputError
+        )
+    assert list_row_counts(client, table) == [1] * (2 - len(errors))
+
+
+@pytest.mark.parametrize(("publish_query", "mode"), STRATEGIES)
+def test_only_retry_commits_job_of_killed_try(client, table, publish_query, mode):
+    query = create_query(table, mode, 1)
+    killed_attempt = replace(INITIAL, kill_event=threading.Event())
+    killed_attempt.kill_event.set()
+    with pytest.raises(InterruptedError):
+        publish_query(client, query, killed_attempt)
+    assert list_row_counts(client, table) == []
+
+    assert not publish_query(client, query, INITIAL).is_already_committed
+    assert list_row_counts(client, table) == [1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A renamed task has new job ids"
+)
+def test_clear_of_renamed_task_appends_nothing(client, table):
+    query = create_query(table, "append", 1)
+    publish_once(client, query, INITIAL)
+    publish_once(
+        client, query, replace(CLEARED, task_key=("nightly", "renamed", TASK_KEY[2]))
+    )
+    assert list_row_counts(client, table) == [1]
 
 
 def test_aborts_open_job_of_shifted_map_index(client, table):

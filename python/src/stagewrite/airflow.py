@@ -68,21 +68,25 @@ class StagewriteOperator(BaseOperator):
         self.options = options
         self.republish_on_clear = republish_on_clear
         self.conn_id = conn_id
+        self._attempt: scheduling.TaskAttempt | None = None
 
     def execute(self, context: Context) -> dict[str, Any]:
         """Run the job. An error that is not retryable skips the remaining retries."""
         query = self._create_query()
+        self._attempt = self._describe_attempt(context)
         try:
             progress = scheduling.publish_task(
                 self._create_client(),
                 query,
-                self._describe_attempt(context),
+                self._attempt,
                 self.republish_on_clear,
             )
         except StagewriteError as error:
             if error.is_retryable:
                 raise
             raise AirflowFailException(f"{error.code}: {error}") from error
+        finally:
+            self._attempt = None
         if progress.result is None or progress.phase != "COMMITTED":
             raise AirflowFailException(
                 f"Job {progress.key.job_id!r} is {progress.phase}. "
@@ -100,9 +104,12 @@ class StagewriteOperator(BaseOperator):
         }
 
     def on_kill(self) -> None:
-        """Leave the job running, so that a retry loses none of its work."""
+        """Leave the job staging, so that a retry loses none of its work."""
+        if self._attempt is not None:
+            self._attempt.kill_event.set()
         self.log.warning(
-            "The job continues on the cluster, and a retry attaches to it. "
+            "The job continues on the cluster. Unless its commit was already requested, "
+            "only a retry publishes it. "
             "To end it, run 'stagewrite job abort' with the table and job id above"
         )
 

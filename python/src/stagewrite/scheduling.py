@@ -8,8 +8,9 @@ import hashlib
 import itertools
 import json
 import re
+import threading
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from stagewrite.client import Client
 from stagewrite.errors import AuthenticationError, InvalidInputError
@@ -30,12 +31,14 @@ class TaskAttempt:
         is_first_after_clear: Whether a clear, and not a retry, started this try.
             False is no proof of a retry.
         map_index: The index of a mapped task, which extends `task_key`.
+        kill_event: Set when the scheduler ends this try, which then requests no commit.
     """
 
     task_key: Sequence[str]
     generation: int
     is_first_after_clear: bool
     map_index: int | None = None
+    kill_event: threading.Event = field(default_factory=threading.Event)
 
     def format_job_id(self, index: int) -> str:
         """Return the id of the task's job with this `index`.
@@ -125,7 +128,7 @@ def publish_generation(
                     "To publish again, clear the task; otherwise mark it as successful"
                 )
         job_id = next_id
-    return client.run_job(query, job_id, show_progress=False)
+    return _commit_job(client, query, attempt, _stage_job(client, query, job_id))
 
 
 def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgress:
@@ -153,8 +156,50 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
             and client.abort_job(query.table, other_id).phase == "COMMITTED"
         ):
             return _report_commit(client, query, other_id)
-    _check_other_map_indexes(client, query, attempt)
-    return client.run_job(query, job_id, show_progress=False)
+    progress = _stage_job(client, query, job_id)
+    if progress.phase == "STAGED":
+        # This job is stored, so of two concurrent indexes at least one lists the other.
+        _check_other_map_indexes(client, query, attempt, job_id)
+    return _commit_job(client, query, attempt, progress)
+
+
+def _stage_job(client: Client, query: Query, job_id: str) -> JobProgress:
+    """Run a job without its commit, so that it publishes nothing if the task dies."""
+    return _run_submission(client, query, job_id, should_commit=False)
+
+
+def _run_submission(
+    client: Client, query: Query, job_id: str, *, should_commit: bool
+) -> JobProgress:
+    """Run a job, after any running submission with the other `should_commit`."""
+    while True:
+        try:
+            return client.run_job(
+                query, job_id, should_commit=should_commit, show_progress=False
+            )
+        except InvalidInputError as error:
+            if (
+                "is already running" not in str(error)
+                or not _compare_planned_job(client, query, job_id).has_same_options
+            ):
+                raise
+        while client.get_progress(query.table, job_id).phase in (
+            "RUNNING",
+            "COMMITTING",
+        ):
+            pass
+
+
+def _commit_job(
+    client: Client, query: Query, attempt: TaskAttempt, progress: JobProgress
+) -> JobProgress:
+    """Commit the job that `progress` describes, if its phase is STAGED."""
+    if progress.phase != "STAGED":
+        return progress
+    job_id = progress.key.job_id
+    if attempt.kill_event.is_set():
+        raise InterruptedError(f"Job {job_id!r} was not committed: its task was killed")
+    return _run_submission(client, query, job_id, should_commit=True)
 
 
 def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
@@ -169,7 +214,7 @@ def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
 
 
 def _check_other_map_indexes(
-    client: Client, query: Query, attempt: TaskAttempt
+    client: Client, query: Query, attempt: TaskAttempt, own_job_id: str
 ) -> None:
     """Refuse a query that another index has published, before a clear shifted them.
 
@@ -183,6 +228,7 @@ def _check_other_map_indexes(
             and client.compare_job(query, job_id).has_same_options
             and client.abort_job(query.table, job_id).phase == "COMMITTED"
         ):
+            client.abort_job(query.table, own_job_id)
             raise InvalidInputError(
                 f"Job {job_id!r} of map_index={map_index} has published the query of "
                 f"map_index={attempt.map_index}, so its rows would count twice. "
