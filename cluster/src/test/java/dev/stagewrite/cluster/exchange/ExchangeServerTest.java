@@ -15,6 +15,7 @@ import dev.stagewrite.core.exchange.RangeRead;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -121,6 +122,51 @@ class ExchangeServerTest {
               ByteBuffer.wrap(
                   content, index, missing.contains(read.location()) ? 0 : (int) read.length()));
     }
+  }
+
+  @Test
+  void smallObjectHasACachedCopyAndIsReadFromTheStoreOnce() {
+    List<Operation> operations = new ArrayList<>();
+    ObjectStore localStore = new LocalObjectStore();
+    ObjectStore countingStore =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            operations.add(operation);
+            return request.apply(localStore);
+          }
+        };
+    ExchangeStorage storage =
+        ExchangeStorage.fromVariables(settings, Map.of("STAGEWRITE_TOKEN", TOKEN));
+    byte[] content = new byte[100_000];
+    new Random(1).nextBytes(content);
+    Location location =
+        storage.writeObject(
+            countingStore,
+            new ExchangeDirectory.Owner(TABLE, "job", 0, 1),
+            suffix -> Location.of(directory).resolve("stage/00/0" + suffix),
+            Payload.of(content),
+            false,
+            200);
+    operations.clear();
+
+    ByteBuffer result = ByteBuffer.allocate(content.length);
+    for (int offset = 0; offset < content.length; offset += 500) {
+      RangeRead read =
+          new RangeRead(
+              location, offset, 500, (position, data) -> result.put(data), content.length);
+      assertThat(storage.readRanges(countingStore, List.of(read))).isEmpty();
+    }
+
+    assertThat(result.flip()).isEqualTo(ByteBuffer.wrap(content));
+    assertThat(operations).hasSize(1);
+    assertThat(storage.findCachedCopy(location)).isPresent();
+    storage.evictObject(location);
+    storage.readRanges(
+        countingStore,
+        List.of(new RangeRead(location, 0, 1, (position, data) -> {}, content.length)));
+    assertThat(operations).hasSize(2);
   }
 
   @Test

@@ -50,7 +50,7 @@ public final class ExchangeStorage {
    * With fewer producers, the requests for small objects cost less than waiting for a paused
    * worker.
    */
-  private static final int CACHED_PRODUCER_COUNT = 256;
+  private static final int CACHED_PRODUCER_COUNT = 16;
 
   private static final int REPLACEMENT_LIMIT = 100_000;
 
@@ -60,7 +60,8 @@ public final class ExchangeStorage {
       ExchangeSettings settings,
       ExchangeDirectory directory,
       WorkerClient client,
-      Cache<BatchKey, Replacement> replacements) {}
+      Cache<BatchKey, Replacement> replacements,
+      SmallObjectCache smallObjects) {}
 
   /** The prefix includes the stage's generation. */
   private record BatchKey(Location stagePrefix, int batchIndex) {}
@@ -88,7 +89,8 @@ public final class ExchangeStorage {
                 .maximumSize(REPLACEMENT_LIMIT)
                 .expireAfterAccess(Duration.ofHours(6))
                 .executor(Runnable::run)
-                .build()));
+                .build(),
+            new SmallObjectCache()));
   }
 
   /** Returns whether the failure of one node can lose the object. */
@@ -284,9 +286,20 @@ public final class ExchangeStorage {
         || failure.getCode() == ErrorCode.OBJECT_CHANGED;
   }
 
-  private static Optional<String> readFromStore(ObjectStore store, RangeRead read) {
+  /** Discards this process's in-memory copy of an object whose bytes failed verification. */
+  public void evictObject(Location location) {
+    if (worker != null) {
+      worker.smallObjects().evictObject(location);
+    }
+  }
+
+  private Optional<String> readFromStore(ObjectStore store, RangeRead read) {
     try {
-      store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
+      if (worker == null) {
+        store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
+      } else {
+        worker.smallObjects().readRange(store, read);
+      }
       return Optional.empty();
     } catch (StagewriteException e) {
       if (!indicatesLoss(e)) {

@@ -211,7 +211,8 @@ public final class ExchangeIndex {
                         job.getStageLayout(key.stageIndex())
                             .getFragmentRecord(producer.batchIndex(), null)),
                 selected,
-                producer.content()));
+                producer.content(),
+                producer.sizeBytes()));
       }
     }
     return ranges;

@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  * Adjoining segments that batch {@code batchIndex} wrote, which one request reads.
  *
  * @param content all segments of the batch, if its record at {@code location} holds them
+ * @param objectSizeBytes the size of the whole object; 0 if it is unknown
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ObjectRange(
-    int batchIndex, Location location, List<Segment> segments, byte @Nullable [] content) {
+    int batchIndex,
+    Location location,
+    List<Segment> segments,
+    byte @Nullable [] content,
+    long objectSizeBytes) {
   ObjectRange(int batchIndex, Location location, List<Segment> segments) {
-    this(batchIndex, location, segments, null);
+    this(batchIndex, location, segments, null, 0);
   }
 
   long sumSizeBytes() {
@@ -29,7 +34,7 @@ record ObjectRange(
 
   /** Returns the same segments in an identical object. */
   ObjectRange withLocation(Location newLocation) {
-    return new ObjectRange(batchIndex, newLocation, segments);
+    return new ObjectRange(batchIndex, newLocation, segments, null, objectSizeBytes);
   }
 
   /**
@@ -53,7 +58,8 @@ record ObjectRange(
             data.position(data.position() + (int) repeatedBytes);
             addBytes(data.duplicate());
             sink.write(position + repeatedBytes - start, data);
-          });
+          },
+          objectSizeBytes);
     }
 
     /**

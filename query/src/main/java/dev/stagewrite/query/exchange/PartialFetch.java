@@ -114,6 +114,7 @@ final class PartialFetch implements AutoCloseable {
                 .ifPresentOrElse(
                     failure -> failures.put(copies.get(index).location(), failure),
                     () -> missingIndexes.clear(index)));
+    failures.keySet().forEach(table.getEnvironment().exchange()::evictObject);
     return failures;
   }
 
