@@ -1,6 +1,8 @@
 package dev.stagewrite.core;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,9 +14,19 @@ import java.io.UncheckedIOException;
 
 /** JSON encoding of messages. {@link RecordFormat} encodes stored records. */
 public final class Json {
-  /** The shared mapper. It omits null properties and ignores unknown ones. */
+  /**
+   * The shared mapper. It omits null properties and ignores unknown ones. It reads strings and
+   * names of any length, since it writes them.
+   */
   public static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .build())
+                  .build())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS,

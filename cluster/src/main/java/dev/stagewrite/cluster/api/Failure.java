@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param loss present if a batch could not read exchange data
  */
 public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss loss) {
+  private static final int MAXIMUM_MESSAGE_LENGTH = 65_536;
+
   /**
    * Exchange data that is gone (rule 16).
    *
@@ -20,6 +22,21 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
    * @param isRecoverable false if running them again does not reproduce it
    */
   public record ExchangeLoss(List<Integer> batchIndexes, boolean isRecoverable) {}
+
+  /** Omits the middle of a long {@code message}, which can quote a value of any size. */
+  public Failure {
+    if (message.length() > MAXIMUM_MESSAGE_LENGTH) {
+      int retainedCount = MAXIMUM_MESSAGE_LENGTH / 8;
+      int start = message.offsetByCodePoints(0, retainedCount);
+      int end = message.offsetByCodePoints(message.length(), -retainedCount);
+      message =
+          message.substring(0, start)
+              + "["
+              + message.codePointCount(start, end)
+              + " characters omitted]"
+              + message.substring(end);
+    }
+  }
 
   /** Creates a failure without a loss. */
   public Failure(ErrorCode code, String message) {
