@@ -19,6 +19,12 @@ import org.apache.iceberg.types.Types;
  * column to its SQL.
  */
 record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBytes) {
+  /** Each column of an open file takes over 1 KiB of heap, however few rows it has. */
+  private static final int MAXIMUM_OPEN_COLUMN_COUNT = 100_000;
+
+  /** The number of partitions assumed for a batch, unless the transforms allow fewer. */
+  private static final int ASSUMED_PARTITION_COUNT = 2_000;
+
   static boolean isBucket(PartitionField field) {
     return field.transform().toString().startsWith("bucket");
   }
@@ -33,6 +39,34 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
                         && spec.schema().findType(field.sourceId()).typeId() != Type.TypeID.DATE);
   }
 
+  /** Returns whether an open file for each partition could exceed a batch's share of the heap. */
+  boolean mayHaveManyOpenColumns() {
+    long columnCount =
+        TypeUtil.indexById(spec.schema().asStruct()).values().stream()
+            .filter(field -> field.type().isPrimitiveType())
+            .count();
+    double partitionCount = 1;
+    for (PartitionField field : spec.fields()) {
+      String[] transform = parseTransform(field);
+      partitionCount *=
+          switch (transform[0]) {
+            case "void" -> 1;
+            case "year" -> 20;
+            case "month" -> 240;
+            case "bucket" -> Integer.parseInt(transform[1]);
+            default -> ASSUMED_PARTITION_COUNT;
+          };
+    }
+    return spec.isPartitioned()
+        && (double) columnCount * Math.min(partitionCount, ASSUMED_PARTITION_COUNT)
+            > MAXIMUM_OPEN_COLUMN_COUNT;
+  }
+
+  /** Returns the name of the transform of {@code field}, and then its parameter if it has one. */
+  private static String[] parseTransform(PartitionField field) {
+    return field.transform().toString().split("[\\[\\]]", -1);
+  }
+
   /** Returns an expression that is equal in exactly the rows with one value of {@code field}. */
   String formatPartitionKey(PartitionField field, UnaryOperator<String> columnSql) {
     Type type = spec.schema().findType(field.sourceId());
@@ -40,7 +74,7 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
     String value =
         formatField(field.sourceId(), columnSql)
             + (type.typeId() == Type.TypeID.STRING ? "::VARCHAR" : "");
-    String[] transform = field.transform().toString().split("[\\[\\]]", -1);
+    String[] transform = parseTransform(field);
     return switch (transform[0]) {
       case "year", "month", "day", "hour" ->
           "date_trunc('%s', make_timestamp(%s))"

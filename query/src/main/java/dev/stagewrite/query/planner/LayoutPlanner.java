@@ -127,8 +127,9 @@ final class LayoutPlanner {
         || !new PartitionLocality(context, layout, rows).isFollowed(lastStage, combined, stages)) {
       exchangeByHash(
           partitionKeys,
-          layout.mayHaveManyPartitions()
-              && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES);
+          (layout.mayHaveManyPartitions()
+                  && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES)
+              || layout.mayHaveManyOpenColumns());
     } else {
       writeInPlace(combined, new TableSink(Arrangement.QUERY_KEYS, layout.targetFileSizeBytes()));
     }
@@ -136,7 +137,11 @@ final class LayoutPlanner {
 
   private void writeInPlace(List<BatchDescription> stageBatches, TableSink sink) {
     boolean needsSort =
-        layout.sortOrder().isSorted() || (!sortKeys.isEmpty() && !partitionKeys.isEmpty());
+        layout.sortOrder().isSorted()
+            || (!sortKeys.isEmpty() && !partitionKeys.isEmpty())
+            || (layout.mayHaveManyOpenColumns()
+                && !new PartitionLocality(context, layout, rows)
+                    .hasFewPartitionsPerBatch(lastStage, stageBatches));
     stages.add(
         needsSort
             ? changeLastStage(
@@ -169,7 +174,8 @@ final class LayoutPlanner {
             lastStage.sources(),
             new ExchangeSink(columns, keys),
             lastStage.reproducibility()));
-    addWriter(Arrangement.TABLE_PARTITIONS, isSorted);
+    // Batches that divided an underestimated result would each sort only their own rows.
+    addWriter(sortKeys.isEmpty() ? Arrangement.TABLE_PARTITIONS : Arrangement.QUERY_KEYS, isSorted);
   }
 
   private void exchangeByRange() {
@@ -310,9 +316,11 @@ final class LayoutPlanner {
 
   /** Sorts in a subquery, where no name of the result can hide a column. */
   private String formatResult(String table, List<SortKey> order) {
+    // A sort by partition alone keeps the input's clustering within each partition.
+    String terms = formatTerms(order) + (sortKeys.isEmpty() ? ", row_number() OVER ()" : "");
     return "SELECT "
         + rows.formatResultItems()
         + " FROM "
-        + (order.isEmpty() ? table : "(FROM " + table + " ORDER BY " + formatTerms(order) + ")");
+        + (order.isEmpty() ? table : "(FROM " + table + " ORDER BY " + terms + ")");
   }
 }

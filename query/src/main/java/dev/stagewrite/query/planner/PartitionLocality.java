@@ -76,8 +76,18 @@ final class PartitionLocality {
                             .filter(lineage -> lineage.viewColumns().isEmpty())
                             .isPresent()
                         || (source instanceof ScanSource scan
-                            ? isFollowedByScan(scan, batches)
+                            ? isFollowedByScan(scan, batches, /* allowsManyPartitions= */ true)
                             : isFollowedByHash((ExchangeSource) source, earlierStages)));
+  }
+
+  /** Returns whether a scan's statistics show that each batch writes few partitions. */
+  boolean hasFewPartitionsPerBatch(StagePlan stage, List<BatchDescription> batches) {
+    return stage.listScans().stream()
+        .filter(
+            scan ->
+                scan.mode() != ReadMode.WHOLE
+                    && traceColumns(sourceColumns, scan.viewName()).isPresent())
+        .anyMatch(scan -> isFollowedByScan(scan, batches, /* allowsManyPartitions= */ false));
   }
 
   private Optional<ColumnLineage> traceColumns(Collection<String> columns, String viewName) {
@@ -103,7 +113,8 @@ final class PartitionLocality {
             ((ExchangeSink) stages.get(source.producerStage()).sink()).keyColumns());
   }
 
-  private boolean isFollowedByScan(ScanSource scan, List<BatchDescription> batches) {
+  private boolean isFollowedByScan(
+      ScanSource scan, List<BatchDescription> batches, boolean allowsManyPartitions) {
     List<BatchInput> splits =
         batches.stream()
             .flatMap(batch -> Stream.ofNullable(batch.splits().get(scan.viewName())))
@@ -137,7 +148,8 @@ final class PartitionLocality {
     if (values.stream().anyMatch(batch -> batch.size() < lineage.viewColumns().size())) {
       return false;
     }
-    return (lineage.isCopy()
+    return (allowsManyPartitions
+            && lineage.isCopy()
             && sourceColumns.size() == 1
             && bucketSources.isEmpty()
             && areOrdered(values.stream().map(batch -> batch.get(0)).toList()))

@@ -166,6 +166,44 @@ class LayoutTest {
   }
 
   @Test
+  void sortsAnUnderestimatedResultAcrossFiles() {
+    QueryRequest request =
+        fixture
+            .createRequest(
+                "SELECT (hash(v, n) >> 8)::BIGINT AS k FROM (SELECT v, unnest(range(4000)) AS n FROM e WHERE k = 7)")
+            .withSortBy("k")
+            .withTargetFileSizeBytes(100_000);
+    assertThat(runJob(request).stages()).hasSize(2);
+    assertClusteredByK(getTable(request));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      v % 40 | range(400) r(v) | true
+      v % 40 | e WHERE k < -480 | true
+      v | e WHERE k = 7 | true
+      part | e WHERE k < -480 | false
+      """)
+  void groupsWideRowsByPartitionUnlessEachBatchHasFew(
+      String partitionSql, String fromSql, boolean expectsSort) {
+    String columns =
+        String.join(
+            ", ",
+            IntStream.range(0, 60).mapToObj(index -> "v + " + index + " AS c" + index).toList());
+    List<StagePlan> stages =
+        runJob(
+                fixture
+                    .createRequest(
+                        "SELECT %s AS p, %s FROM %s".formatted(partitionSql, columns, fromSql))
+                    .withPartitionBy(List.of("p")))
+            .stages();
+    assertThat(stages.get(stages.size() - 1).sql().contains("ORDER BY")).isEqualTo(expectsSort);
+  }
+
+  @Test
   void laterJobsFollowTheSortOrderUntilItsColumnIsDropped() {
     QueryRequest first = fixture.createRequest("FROM e").withSortBy("k");
     runJob(first);
