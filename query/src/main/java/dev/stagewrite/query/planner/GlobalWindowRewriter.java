@@ -200,8 +200,11 @@ final class GlobalWindowRewriter {
               SyntaxTrees.findInteger(SyntaxTrees.listArguments(call).get(0)).orElseThrow());
       case "count", "count_star" -> addEarlierCount(call, toAggregateCall(call));
       case "sum" -> mergeEarlierValue(call, "coalesce(%1$s + %2$s, %1$s, %2$s)");
-      case "min" -> mergeEarlierValue(call, "least(%s, %s)");
-      case "max" -> mergeEarlierValue(call, "greatest(%s, %s)");
+      // least and greatest order intervals differently from min and max.
+      case "min" ->
+          mergeEarlierValue(call, "CASE WHEN %1$s < %2$s THEN %1$s ELSE coalesce(%2$s, %1$s) END");
+      case "max" ->
+          mergeEarlierValue(call, "CASE WHEN %1$s > %2$s THEN %1$s ELSE coalesce(%2$s, %1$s) END");
       default -> throw new IllegalArgumentException("call is not divisible: " + call);
     };
   }

@@ -44,6 +44,8 @@ class GlobalWindowTest {
         "SELECT id, sum(amount) OVER w AS a, min(amount) OVER w AS b, max(f) OVER w AS c, count(s) FILTER (k > 50) OVER w AS d FROM e WINDOW w AS (ORDER BY id ROWS UNBOUNDED PRECEDING)",
         "SELECT id, sum(k) OVER (ORDER BY f DESC, [k]) / sum(k) OVER () AS a, dense_rank() OVER (ORDER BY s COLLATE NOCASE) AS b FROM e",
         "SELECT id, rank() OVER (ORDER BY CASE WHEN id % 2 = 0 THEN to_days(k) ELSE to_hours(24 * k) END) AS a FROM e",
+        "SELECT id, epoch(max(CASE WHEN id < 9 THEN to_hours(72) ELSE to_days(1) END) OVER w) AS a, epoch(min(CASE WHEN id < 9 THEN to_days(1) ELSE to_hours(72) END) OVER w) AS b FROM e WINDOW w AS (ORDER BY id)",
+        "SELECT id, min([k, nullif(id % 2, 0)]) OVER w AS b, max({'k': k, 'id': id}) OVER w AS c FROM e WINDOW w AS (ORDER BY id)",
         "SELECT k, s, rank() OVER (ORDER BY sum(amount)) AS a FROM e GROUP BY k, s",
         "SELECT id, percent_rank() OVER (ORDER BY k) AS a FROM e WHERE id % 5000 = 7",
         "SELECT id, ntile(4) OVER (ORDER BY k) AS a FROM e WHERE id % 5000 = 4000"
