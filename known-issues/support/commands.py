@@ -90,7 +90,7 @@ class Command:
             return Outcome(0, json.loads(self.output_path.read_text() or "null"), "")
         lines = self.error_path.read_text(errors="replace").splitlines() or [""]
         error = next((line for line in lines if line.startswith("{")), lines[-1])
-        return Outcome(exit_code, None, error[:600])
+        return Outcome(exit_code, None, error[:2000])
 
 
 def run_command(
