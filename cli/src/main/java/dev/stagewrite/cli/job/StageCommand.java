@@ -13,6 +13,7 @@ import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.input.InputFile;
+import dev.stagewrite.query.inspect.StagedRowComparer;
 import dev.stagewrite.query.sink.ParquetImporter;
 import dev.stagewrite.query.source.IcebergSource;
 import java.nio.file.Path;
@@ -91,7 +92,7 @@ final class StageCommand implements Runnable {
         return summary;
       }
       return summary.withUnusedFiles(
-          ParquetImporter.hasSameRows(
+          StagedRowComparer.hasSameRows(
               engine,
               files,
               openedJob.getTable().getEnvironment(),
@@ -111,7 +112,7 @@ final class StageCommand implements Runnable {
       for (Snapshot snapshot : metadata.snapshots()) {
         if (snapshot.sequenceNumber() == result.version()) {
           hasSameRows =
-              ParquetImporter.hasSameRows(
+              StagedRowComparer.hasSameRows(
                   engine,
                   files,
                   table.getEnvironment(),

@@ -15,7 +15,6 @@ import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.inspect.RowChecksum;
 import dev.stagewrite.query.parquet.ParquetFooter;
 import dev.stagewrite.query.source.InputListing;
 import dev.stagewrite.query.source.InputSource;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -81,40 +79,8 @@ public final class ParquetImporter {
         });
   }
 
-  /**
-   * Returns whether local Parquet files have the rows of {@code stagedFiles}, which were written
-   * for {@code schema}, in any order.
-   */
-  public static boolean hasSameRows(
-      Engine engine,
-      List<Path> files,
-      Environment environment,
-      Schema schema,
-      List<InputFile> stagedFiles) {
-    PinnedInput staged = PinnedInput.ofIceberg(INPUT_NAME, schema, List.of());
-    RowChecksum expected = new RowChecksum(0, 0);
-    for (InputFile file : stagedFiles) {
-      try (FetchedInput fetched =
-          new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
-              .fetchInput(staged.withFiles(List.of(file)), staged.listColumnNames())) {
-        expected =
-            expected.addRows(RowChecksum.compute(engine, fetched.getSelectSql(), staged.columns()));
-      }
-    }
-    boolean hasNanoseconds =
-        TypeUtil.find(schema, Types.TimestampNanoType.class::isInstance) != null;
-    return mapFiles(
-            files,
-            schema,
-            hasNanoseconds,
-            sql -> RowChecksum.compute(engine, sql, staged.columns()))
-        .stream()
-        .reduce(new RowChecksum(0, 0), RowChecksum::addRows)
-        .equals(expected);
-  }
-
   /** Applies {@code action} to a query of each file's rows, for a table with {@code schema}. */
-  private static <T> List<T> mapFiles(
+  public static <T> List<T> mapFiles(
       List<Path> files, Schema schema, boolean keepsNanoseconds, Function<String, T> action) {
     describeFiles(files);
     ReadOptions options = new ReadOptions(keepsNanoseconds, name -> isString(schema, name));
