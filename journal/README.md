@@ -318,3 +318,62 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [widened-key-or-column](bug-widened-key-or-column.md) | A correction missed a rival's rows of a wider type |
 | [window-input-computed-twice](bug-window-input-computed-twice.md) | A window over a GROUP BY lost rows |
 | [wrong-base-in-checks](bug-wrong-base-in-checks.md) | `base` had an old schema, or was another version |
+- [The job of a killed task, or of an equal map index, committed](bug-airflow-commit-without-task.md)
+- [Another tool's backup could not be restored at a new location](bug-backup-cannot-restore-elsewhere.md)
+- [A batch that killed its worker was redelivered without limit](bug-batch-kills-workers.md)
+- [A cancelled attempt kept its slot while the store did not answer](bug-cancelled-upload-keeps-slot.md)
+- [A check failed when the coordinator's temporary directory was full](bug-check-with-full-directory.md)
+- [A guard rewrote COLUMNS for one of its types](bug-columns-of-several-types.md)
+- [A repeated copy kept a damaged file of the backup](bug-copy-keeps-damaged-file.md)
+- [A correlated subquery saw one month for 30 days](bug-correlated-intervals.md)
+- [A corrupt vote file left a single node unready](bug-corrupt-vote-blocks-single-node.md)
+- [A CSV row of statuses was lost, and small totals were data](bug-csv-first-row-and-small-totals.md)
+- [Duplicates of one endless batch starved another job](bug-duplicate-attempt-starves-job.md)
+- [A failed conversion did not name its file](bug-error-names-input-file.md)
+- [files failed for a version from before a partition column was widened](bug-files-after-widened-partition.md)
+- [gc left the temporary file of a killed local pointer update](bug-gc-leaves-temporary-files.md)
+- [Guards refused SQL that 0.2.0 ran](bug-guards-refuse-valid-sql.md)
+- [An implicit cast rounded nanoseconds](bug-implicit-nanosecond-casts.md)
+- [INT96 without an Arrow schema lost its nanoseconds](bug-int96-nanoseconds.md)
+- [drop refused an interrupted first copy](bug-interrupted-copy-not-droppable.md)
+- [A job that stopped coordinators after loading was never suspended](bug-job-kills-coordinators.md)
+- [The job token read every local file of the nodes](bug-job-token-reads-node-files.md)
+- [An aborted job's join filter blocked later jobs](bug-join-filter-ignores-abort.md)
+- [A report above 256 MiB was redelivered without limit](bug-large-report.md)
+- [A long error message ended the engine process](bug-long-error-message-kills-engine.md)
+- [A manifest that could not be encoded left its job running for ever](bug-manifest-failure-hangs-job.md)
+- [Bulk deletes ignored the MD5 setting](bug-md5-setting-ignored-by-delete.md)
+- [A job failed although it only cast its nanoseconds](bug-nanosecond-cast-not-recognized.md)
+- [Many open partitions multiplied the files](bug-open-partitions-multiply-files.md)
+- [A prefix gave superseded or missing rows despite evidence](bug-prefix-evidence.md)
+- [pyiceberg could not delete from a catalog table after a job had written it](bug-pyiceberg-cannot-change-table.md)
+- [The unnamed rare defects of DuckDB](bug-rare-engine-defects.md)
+- [The read token shows each job's SQL](bug-read-token-shows-sql.md)
+- [A repair failed with "is already stored"](bug-repair-races-upload.md)
+- [repair refused a pointer that echo had written, and misreported discarded jobs](bug-repair-refuses-edited-pointer.md)
+- [`FileMetrics.ofParquet` accepted a NULL in a required column](bug-required-column-metrics.md)
+- [Ten restarts of stages stopped a job that made progress](bug-restarts-with-progress.md)
+- [A restored job replaced a commit that had reused the number of its base](bug-restored-job-meets-reused-version.md)
+- [A rewrite copied the damage of another engine's file](bug-rewrite-foreign-damage.md)
+- [rollback restored neither the sort order nor the names of partition fields](bug-rollback-keeps-wrong-layout.md)
+- [A running min or max of intervals was wrong in a divided window](bug-running-interval-extreme.md)
+- [Accepting a later pointer again left an expired, published job aborted](bug-second-accept-leaves-job-aborted.md)
+- [A single node lost its last acknowledged entry](bug-single-node-loses-last-entry.md)
+- [Small exchange objects flooded the store](bug-small-window-objects-flood-store.md)
+- [A received snapshot kept a conflicting log](bug-snapshot-keeps-conflicting-tail.md)
+- [A snapshot transfer repeated under steady writes](bug-snapshot-transfer-repeats.md)
+- [Spark mixed a cache with an RDD of its earlier computation](bug-spark-cache-and-its-rdd.md)
+- [A Spark overwrite replaced a commit after an indirect read of its table](bug-spark-hidden-self-read.md)
+- [Spark skipped a second write of one micro-batch](bug-spark-micro-batch-rdd.md)
+- [A Spark write cleared the cache of a partly computed RDD](bug-spark-partly-computed-rdd.md)
+- [PySpark retries were refused, and Python broadcasts were not compared](bug-spark-python-digest.md)
+- [A replay of `job stage` with other rows looked like a retry](bug-stage-other-rows.md)
+- [A stalled disk exhausted its node's buffers](bug-stalled-disk-exhausts-buffers.md)
+- [An id that an earlier release had expired depended on one object](bug-states-expired-by-earlier-release.md)
+- [An error ended a store node's task unnoticed](bug-store-survives-uncaught-error.md)
+- [A stored column without usable statistics beat its directory](bug-stored-column-and-directory.md)
+- [A thread limit stalled a coordinator, or failed its commit](bug-thread-limit.md)
+- [`--timeout` had no effect during planning](bug-timeout-while-planning.md)
+- [An underestimated result was not sorted across files](bug-underestimated-result-not-sorted.md)
+- [The file of another body was served for a body of release 0.1.0](bug-unmasked-body-replaced.md)
+- [Tests of the later fixes](retest-of-later-fixes.md)
