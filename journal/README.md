@@ -318,62 +318,62 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [widened-key-or-column](bug-widened-key-or-column.md) | A correction missed a rival's rows of a wider type |
 | [window-input-computed-twice](bug-window-input-computed-twice.md) | A window over a GROUP BY lost rows |
 | [wrong-base-in-checks](bug-wrong-base-in-checks.md) | `base` had an old schema, or was another version |
-- [The job of a killed task, or of an equal map index, committed](bug-airflow-commit-without-task.md)
-- [Another tool's backup could not be restored at a new location](bug-backup-cannot-restore-elsewhere.md)
-- [A batch that killed its worker was redelivered without limit](bug-batch-kills-workers.md)
-- [A cancelled attempt kept its slot while the store did not answer](bug-cancelled-upload-keeps-slot.md)
-- [A check failed when the coordinator's temporary directory was full](bug-check-with-full-directory.md)
-- [A guard rewrote COLUMNS for one of its types](bug-columns-of-several-types.md)
-- [A repeated copy kept a damaged file of the backup](bug-copy-keeps-damaged-file.md)
-- [A correlated subquery saw one month for 30 days](bug-correlated-intervals.md)
-- [A corrupt vote file left a single node unready](bug-corrupt-vote-blocks-single-node.md)
-- [A CSV row of statuses was lost, and small totals were data](bug-csv-first-row-and-small-totals.md)
-- [Duplicates of one endless batch starved another job](bug-duplicate-attempt-starves-job.md)
-- [A failed conversion did not name its file](bug-error-names-input-file.md)
-- [files failed for a version from before a partition column was widened](bug-files-after-widened-partition.md)
-- [gc left the temporary file of a killed local pointer update](bug-gc-leaves-temporary-files.md)
-- [Guards refused SQL that 0.2.0 ran](bug-guards-refuse-valid-sql.md)
-- [An implicit cast rounded nanoseconds](bug-implicit-nanosecond-casts.md)
-- [INT96 without an Arrow schema lost its nanoseconds](bug-int96-nanoseconds.md)
-- [drop refused an interrupted first copy](bug-interrupted-copy-not-droppable.md)
-- [A job that stopped coordinators after loading was never suspended](bug-job-kills-coordinators.md)
-- [The job token read every local file of the nodes](bug-job-token-reads-node-files.md)
-- [An aborted job's join filter blocked later jobs](bug-join-filter-ignores-abort.md)
-- [A report above 256 MiB was redelivered without limit](bug-large-report.md)
-- [A long error message ended the engine process](bug-long-error-message-kills-engine.md)
-- [A manifest that could not be encoded left its job running for ever](bug-manifest-failure-hangs-job.md)
-- [Bulk deletes ignored the MD5 setting](bug-md5-setting-ignored-by-delete.md)
-- [A job failed although it only cast its nanoseconds](bug-nanosecond-cast-not-recognized.md)
-- [Many open partitions multiplied the files](bug-open-partitions-multiply-files.md)
-- [A prefix gave superseded or missing rows despite evidence](bug-prefix-evidence.md)
-- [pyiceberg could not delete from a catalog table after a job had written it](bug-pyiceberg-cannot-change-table.md)
-- [The unnamed rare defects of DuckDB](bug-rare-engine-defects.md)
-- [The read token shows each job's SQL](bug-read-token-shows-sql.md)
-- [A repair failed with "is already stored"](bug-repair-races-upload.md)
-- [repair refused a pointer that echo had written, and misreported discarded jobs](bug-repair-refuses-edited-pointer.md)
-- [`FileMetrics.ofParquet` accepted a NULL in a required column](bug-required-column-metrics.md)
-- [Ten restarts of stages stopped a job that made progress](bug-restarts-with-progress.md)
-- [A restored job replaced a commit that had reused the number of its base](bug-restored-job-meets-reused-version.md)
-- [A rewrite copied the damage of another engine's file](bug-rewrite-foreign-damage.md)
-- [rollback restored neither the sort order nor the names of partition fields](bug-rollback-keeps-wrong-layout.md)
-- [A running min or max of intervals was wrong in a divided window](bug-running-interval-extreme.md)
-- [Accepting a later pointer again left an expired, published job aborted](bug-second-accept-leaves-job-aborted.md)
-- [A single node lost its last acknowledged entry](bug-single-node-loses-last-entry.md)
-- [Small exchange objects flooded the store](bug-small-window-objects-flood-store.md)
-- [A received snapshot kept a conflicting log](bug-snapshot-keeps-conflicting-tail.md)
-- [A snapshot transfer repeated under steady writes](bug-snapshot-transfer-repeats.md)
-- [Spark mixed a cache with an RDD of its earlier computation](bug-spark-cache-and-its-rdd.md)
-- [A Spark overwrite replaced a commit after an indirect read of its table](bug-spark-hidden-self-read.md)
-- [Spark skipped a second write of one micro-batch](bug-spark-micro-batch-rdd.md)
-- [A Spark write cleared the cache of a partly computed RDD](bug-spark-partly-computed-rdd.md)
-- [PySpark retries were refused, and Python broadcasts were not compared](bug-spark-python-digest.md)
-- [A replay of `job stage` with other rows looked like a retry](bug-stage-other-rows.md)
-- [A stalled disk exhausted its node's buffers](bug-stalled-disk-exhausts-buffers.md)
-- [An id that an earlier release had expired depended on one object](bug-states-expired-by-earlier-release.md)
-- [An error ended a store node's task unnoticed](bug-store-survives-uncaught-error.md)
-- [A stored column without usable statistics beat its directory](bug-stored-column-and-directory.md)
-- [A thread limit stalled a coordinator, or failed its commit](bug-thread-limit.md)
-- [`--timeout` had no effect during planning](bug-timeout-while-planning.md)
-- [An underestimated result was not sorted across files](bug-underestimated-result-not-sorted.md)
-- [The file of another body was served for a body of release 0.1.0](bug-unmasked-body-replaced.md)
-- [Tests of the later fixes](retest-of-later-fixes.md)
+| [airflow-commit-without-task](bug-airflow-commit-without-task.md) | The job of a killed task, or of an equal map index, committed |
+| [backup-cannot-restore-elsewhere](bug-backup-cannot-restore-elsewhere.md) | Another tool's backup could not be restored at a new location |
+| [batch-kills-workers](bug-batch-kills-workers.md) | A batch that killed its worker was redelivered without limit |
+| [cancelled-upload-keeps-slot](bug-cancelled-upload-keeps-slot.md) | A cancelled attempt kept its slot while the store did not answer |
+| [check-with-full-directory](bug-check-with-full-directory.md) | A check failed when the coordinator's temporary directory was full |
+| [columns-of-several-types](bug-columns-of-several-types.md) | A guard rewrote COLUMNS for one of its types |
+| [copy-keeps-damaged-file](bug-copy-keeps-damaged-file.md) | A repeated copy kept a damaged file of the backup |
+| [correlated-intervals](bug-correlated-intervals.md) | A correlated subquery saw one month for 30 days |
+| [corrupt-vote-blocks-single-node](bug-corrupt-vote-blocks-single-node.md) | A corrupt vote file left a single node unready |
+| [csv-first-row-and-small-totals](bug-csv-first-row-and-small-totals.md) | A CSV row of statuses was lost, and small totals were data |
+| [duplicate-attempt-starves-job](bug-duplicate-attempt-starves-job.md) | Duplicates of one endless batch starved another job |
+| [error-names-input-file](bug-error-names-input-file.md) | A failed conversion did not name its file |
+| [files-after-widened-partition](bug-files-after-widened-partition.md) | files failed for a version from before a partition column was widened |
+| [gc-leaves-temporary-files](bug-gc-leaves-temporary-files.md) | gc left the temporary file of a killed local pointer update |
+| [guards-refuse-valid-sql](bug-guards-refuse-valid-sql.md) | Guards refused SQL that 0.2.0 ran |
+| [implicit-nanosecond-casts](bug-implicit-nanosecond-casts.md) | An implicit cast rounded nanoseconds |
+| [int96-nanoseconds](bug-int96-nanoseconds.md) | INT96 without an Arrow schema lost its nanoseconds |
+| [interrupted-copy-not-droppable](bug-interrupted-copy-not-droppable.md) | drop refused an interrupted first copy |
+| [job-kills-coordinators](bug-job-kills-coordinators.md) | A job that stopped coordinators after loading was never suspended |
+| [job-token-reads-node-files](bug-job-token-reads-node-files.md) | The job token read every local file of the nodes |
+| [join-filter-ignores-abort](bug-join-filter-ignores-abort.md) | An aborted job's join filter blocked later jobs |
+| [large-report](bug-large-report.md) | A report above 256 MiB was redelivered without limit |
+| [long-error-message-kills-engine](bug-long-error-message-kills-engine.md) | A long error message ended the engine process |
+| [manifest-failure-hangs-job](bug-manifest-failure-hangs-job.md) | A manifest that could not be encoded left its job running for ever |
+| [md5-setting-ignored-by-delete](bug-md5-setting-ignored-by-delete.md) | Bulk deletes ignored the MD5 setting |
+| [nanosecond-cast-not-recognized](bug-nanosecond-cast-not-recognized.md) | A job failed although it only cast its nanoseconds |
+| [open-partitions-multiply-files](bug-open-partitions-multiply-files.md) | Many open partitions multiplied the files |
+| [prefix-evidence](bug-prefix-evidence.md) | A prefix gave superseded or missing rows despite evidence |
+| [pyiceberg-cannot-change-table](bug-pyiceberg-cannot-change-table.md) | pyiceberg could not delete from a catalog table after a job had written it |
+| [rare-engine-defects](bug-rare-engine-defects.md) | The unnamed rare defects of DuckDB |
+| [read-token-shows-sql](bug-read-token-shows-sql.md) | The read token shows each job's SQL |
+| [repair-races-upload](bug-repair-races-upload.md) | A repair failed with "is already stored" |
+| [repair-refuses-edited-pointer](bug-repair-refuses-edited-pointer.md) | repair refused a pointer that echo had written, and misreported discarded jobs |
+| [required-column-metrics](bug-required-column-metrics.md) | `FileMetrics.ofParquet` accepted a NULL in a required column |
+| [restarts-with-progress](bug-restarts-with-progress.md) | Ten restarts of stages stopped a job that made progress |
+| [restored-job-meets-reused-version](bug-restored-job-meets-reused-version.md) | A restored job replaced a commit that had reused the number of its base |
+| [rewrite-foreign-damage](bug-rewrite-foreign-damage.md) | A rewrite copied the damage of another engine's file |
+| [rollback-keeps-wrong-layout](bug-rollback-keeps-wrong-layout.md) | rollback restored neither the sort order nor the names of partition fields |
+| [running-interval-extreme](bug-running-interval-extreme.md) | A running min or max of intervals was wrong in a divided window |
+| [second-accept-leaves-job-aborted](bug-second-accept-leaves-job-aborted.md) | Accepting a later pointer again left an expired, published job aborted |
+| [single-node-loses-last-entry](bug-single-node-loses-last-entry.md) | A single node lost its last acknowledged entry |
+| [small-window-objects-flood-store](bug-small-window-objects-flood-store.md) | Small exchange objects flooded the store |
+| [snapshot-keeps-conflicting-tail](bug-snapshot-keeps-conflicting-tail.md) | A received snapshot kept a conflicting log |
+| [snapshot-transfer-repeats](bug-snapshot-transfer-repeats.md) | A snapshot transfer repeated under steady writes |
+| [spark-cache-and-its-rdd](bug-spark-cache-and-its-rdd.md) | Spark mixed a cache with an RDD of its earlier computation |
+| [spark-hidden-self-read](bug-spark-hidden-self-read.md) | A Spark overwrite replaced a commit after an indirect read of its table |
+| [spark-micro-batch-rdd](bug-spark-micro-batch-rdd.md) | Spark skipped a second write of one micro-batch |
+| [spark-partly-computed-rdd](bug-spark-partly-computed-rdd.md) | A Spark write cleared the cache of a partly computed RDD |
+| [spark-python-digest](bug-spark-python-digest.md) | PySpark retries were refused, and Python broadcasts were not compared |
+| [stage-other-rows](bug-stage-other-rows.md) | A replay of `job stage` with other rows looked like a retry |
+| [stalled-disk-exhausts-buffers](bug-stalled-disk-exhausts-buffers.md) | A stalled disk exhausted its node's buffers |
+| [states-expired-by-earlier-release](bug-states-expired-by-earlier-release.md) | An id that an earlier release had expired depended on one object |
+| [store-survives-uncaught-error](bug-store-survives-uncaught-error.md) | An error ended a store node's task unnoticed |
+| [stored-column-and-directory](bug-stored-column-and-directory.md) | A stored column without usable statistics beat its directory |
+| [thread-limit](bug-thread-limit.md) | A thread limit stalled a coordinator, or failed its commit |
+| [timeout-while-planning](bug-timeout-while-planning.md) | `--timeout` had no effect during planning |
+| [underestimated-result-not-sorted](bug-underestimated-result-not-sorted.md) | An underestimated result was not sorted across files |
+| [unmasked-body-replaced](bug-unmasked-body-replaced.md) | The file of another body was served for a body of release 0.1.0 |
+| [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
