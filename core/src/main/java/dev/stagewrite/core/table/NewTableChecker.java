@@ -2,6 +2,7 @@ package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +20,8 @@ public final class NewTableChecker {
   private NewTableChecker() {}
 
   /**
-   * Refuses a location that readers cannot parse, that is inside another table, or that is a
-   * namespace of tables. A catalog shows nothing below a table.
+   * Refuses a location that readers cannot parse, that is inside another table, that is a namespace
+   * of tables, or that holds another engine's table. A catalog shows nothing below a table.
    */
   public static void checkLocation(Table table) {
     checkName(table.getLocation());
@@ -28,8 +29,51 @@ public final class NewTableChecker {
         .getEnvironment()
         .parallelism()
         .forEach(
-            List.<Runnable>of(() -> checkAncestors(table), () -> checkDescendants(table)),
+            List.<Runnable>of(
+                () -> checkAncestors(table),
+                () -> checkDescendants(table),
+                () -> checkOwner(table)),
             Runnable::run);
+  }
+
+  /**
+   * A job or copy creates a state before any metadata file. That state would let {@code drop}
+   * delete another engine's metadata files, which have the same names.
+   */
+  private static void checkOwner(Table table) {
+    TableLayout layout = table.getLayout();
+    ObjectStore store = table.getStore();
+    Optional<Location> foreignFile =
+        callIfPermitted(
+            () ->
+                store
+                    .listPage(layout.getMetadataPrefix(), ObjectStore.Depth.CHILDREN, null)
+                    .objects()
+                    .stream()
+                    .map(ObjectInfo::location)
+                    .filter(location -> location.getName().endsWith(".metadata.json"))
+                    .findFirst()
+                    .filter(
+                        location ->
+                            store
+                                .getObject(location)
+                                .filter(
+                                    file ->
+                                        !MetadataChecksum.verifyChecksum(location, file.content()))
+                                .isPresent())
+                    .filter(
+                        location ->
+                            store
+                                .listPage(
+                                    layout.getStatesPrefix(), ObjectStore.Depth.CHILDREN, null)
+                                .prefixes()
+                                .isEmpty()),
+            Optional.empty());
+    if (foreignFile.isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot create table %s: that location has %s and no job states, so it holds another engine's table. Use another location, or name the table as iceberg://CATALOG/NAMESPACE/TABLE",
+          table.getLocation(), foreignFile.get());
+    }
   }
 
   private static void checkAncestors(Table table) {

@@ -382,6 +382,34 @@ class TableCopierTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "00000-3f2b8c1e-5a47-4d09-9c66-0b1de7a4f512.metadata.json",
+        "00007-3f2b8c1e-5a47-4d09-9c66-0b1de7a4f512.gz.metadata.json",
+        "v3.metadata.json"
+      })
+  void locationOfAnotherEngineIsRefusedForCopyAndJob(String metadataName) {
+    Table other = openBackup();
+    other.writeFile(
+        other.getLayout().getMetadataPrefix().resolve(metadataName), "{}".getBytes(UTF_8));
+    fixture.commitJob("first", APPEND, "a");
+    Set<Location> objects = Set.copyOf(fixture.store.getObjects().keySet());
+    assertThatThrownBy(() -> TableCopier.copyTable(fixture.table, other))
+        .hasMessageContaining("another engine's table")
+        .hasMessageContaining(metadataName);
+    assertFailure(() -> new TableDropper(other).dropTable(false), ErrorCode.INVALID_INPUT);
+    assertThat(fixture.store.getObjects()).containsOnlyKeys(objects);
+
+    fixture = new TestTable();
+    Location metadataFile = fixture.table.getLayout().getMetadataPrefix().resolve(metadataName);
+    fixture.table.writeFile(metadataFile, "{}".getBytes(UTF_8));
+    assertThatThrownBy(() -> fixture.commitJob("first", APPEND, "a"))
+        .isInstanceOf(StagewriteException.class);
+    assertFailure(() -> new TableDropper(fixture.table).dropTable(false), ErrorCode.INVALID_INPUT);
+    assertThat(fixture.store.getObjects()).containsKey(metadataFile);
+  }
+
   @Test
   void backupWithLaterCommitIsRestoredAtAnotherLocation() {
     fixture.commitJob("first", APPEND, "a");

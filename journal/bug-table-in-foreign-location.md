@@ -1,0 +1,8 @@
+# `drop` could delete the metadata of another engine's table
+
+- **Found by:** reading the fix of [an interrupted copy](bug-interrupted-copy-not-droppable.md).
+- **Symptom:** `copy --to`, or a job, accepted the location of a catalog's table. A `drop` there then deleted that table's metadata files.
+- **Cause:** `drop` takes a job state as proof that a location is Stagewrite's, and nothing checked the location before the first state.
+- **Fix:** `NewTableChecker` refuses a location that has a metadata file without Stagewrite's checksum, and no job state.
+- **Cost:** One listing when a table is created or copied, beside the others.
+- **Test:** `TableCopierTest.locationOfAnotherEngineIsRefusedForCopyAndJob`. Without the fix the copy succeeded.
