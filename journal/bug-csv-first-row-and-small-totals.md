@@ -6,6 +6,13 @@
 
 **Fix.** Status words and a cell that recurs in its column make the first row ambiguous. Keys such as `All` and `-` count as empty, rows such as `Average` are passed over, and any of the last 1,000 amounts may be repeated.
 
-**Impossible.** `DE,later,soon` above `FR,12,3` is byte for byte a file with those column names. `a,1.25`, `b,2.50`, `c,3.75` is both a price list and two rows with a total. Both are read as the ordinary file.
+**Impossible.** Each pair has the same bytes, name and query, so no reader can tell its files apart:
+
+| Bytes | One meaning | The other |
+|---|---|---|
+| `DE,early,late` and `FR,12,3` | Counts of early and late shipments from `DE`, by destination | Two countries, one with words in place of its counts |
+| `item,amount`, `a,1`, `b,2`, `c,3` | Three prices, which add up to 6 | Two prices and their total, which add up to 3 |
+
+Refusing both would refuse every header that the query does not name, and every list that ends 1, 2, 3. The first meaning is read; `header=false` states the other.
 
 **Tests.** `CsvHeaderTest`, `CsvMisreadTest`.

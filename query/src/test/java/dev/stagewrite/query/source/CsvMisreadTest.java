@@ -151,6 +151,32 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
+  void readsRowsWhoseCellsReadLikeStatistics() {
+    for (String rows :
+        List.of(
+            "a,min,100\nb,min,125\nc,min,150\nd,min,375\ne,min,20",
+            "a,EXP,100\nb,EXP,125\nc,EXP,150\nd,EXP,375\ne,STD,20",
+            "a,kg,100\nb,kg,125\nc,kg,150\nd,kg,375\ne,count,20",
+            "Ann,x,100\nBob,x,125\nEve,x,150\nJoe,x,375\nMax,x,20",
+            "a,x,100\nMax,x,40\nb,x,125\nc,x,150\nd,x,375",
+            "a,x,10\nb,STD,30\nTotal Express,x,10")) {
+      assertThat(readRows("k,note,v\n" + rows)).hasSize((int) rows.lines().count());
+    }
+  }
+
+  @Test
+  void refusesTotalBesideStatisticsThatTheAmountsConfirm() {
+    for (String rows :
+        List.of(
+            "a,x,10\nb,x,30\n,x,40\nMin,x,10\nMax,x,30\nstd,x,14.14\nSTD,x,10.0",
+            "a,x,10\nb,x,30\n,x,40\n2027,Average,20\n2027,Count,2",
+            "a,x,10\nb,x,30\n,x,40\n,Average per day,1.29",
+            "a,x,10\nb,x,30\nMax,x,30\nTotal,x,40")) {
+      assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
+    }
+  }
+
+  @Test
   void readsLedgerThatRepeatsAnOpenAmount() {
     assertThat(readRows("k,v\na,500.00\nb,-500.00\nc,120.50\nd,120.50\n")).hasSize(4);
     assertThat(readRows("k,v\na,120.50\nb,500.00\nc,-500.00\nd,120.50\n")).hasSize(4);

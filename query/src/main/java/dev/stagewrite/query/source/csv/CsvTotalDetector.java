@@ -28,6 +28,9 @@ final class CsvTotalDetector {
       Pattern.compile(
           "(?iu)(average|avg|mean|median|min(imum)?|max(imum)?|count|std|stdev|mittelwert|durchschnitt|anzahl|moyenne|promedio|ø)([.:]| (per|of) .*)?");
 
+  /** Statistics that are also names, units and codes. */
+  private static final Pattern ABBREVIATION_PATTERN = Pattern.compile("(?i)min|max|std");
+
   /** Bounds the memory of {@link #amounts}. */
   private static final int MAXIMUM_AMOUNT_COUNT = 1000;
 
@@ -52,8 +55,13 @@ final class CsvTotalDetector {
   private int maximumEmptyCellCount;
   private boolean hasGenericKey;
 
-  /** The sum without the rows of kind {@link RowKind#STATISTIC}. */
+  /** The sum without the rows that are statistics. */
   private Sum totalWithoutStatistics = Sum.EMPTY;
+
+  private CsvStatistics statistics = CsvStatistics.EMPTY;
+
+  /** Whether a row of kind {@link RowKind#POSSIBLE_STATISTIC} was data. */
+  private boolean hasStatisticWordInData;
 
   /** The latest amounts, oldest first. */
   private final Deque<BigDecimal> amounts = new ArrayDeque<>();
@@ -62,10 +70,13 @@ final class CsvTotalDetector {
   enum RowKind {
     DATA,
     TOTAL,
-    STATISTIC
+    STATISTIC,
+
+    /** A statistic only if its amount is one. */
+    POSSIBLE_STATISTIC
   }
 
-  private record Candidate(CsvRow row, BigDecimal amount) {}
+  private record Candidate(CsvRow row, BigDecimal amount, CsvStatistics precedingStatistics) {}
 
   /** {@code unitSum} is the sum of the units of the last digits of the addends. */
   private record Sum(BigDecimal value, BigDecimal unitSum, BigDecimal maximum, long addendCount) {
@@ -94,7 +105,13 @@ final class CsvTotalDetector {
     if (row.cells().stream().anyMatch(LABEL_PATTERN.asPredicate())) {
       return RowKind.TOTAL;
     }
-    return row.hasMatchingCell(STATISTIC_PATTERN) ? RowKind.STATISTIC : RowKind.DATA;
+    if (!row.hasMatchingCell(STATISTIC_PATTERN)) {
+      return RowKind.DATA;
+    }
+    String key = row.cells().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();
+    return STATISTIC_PATTERN.matcher(key).matches() && !ABBREVIATION_PATTERN.matcher(key).matches()
+        ? RowKind.STATISTIC
+        : RowKind.POSSIBLE_STATISTIC;
   }
 
   /** Adds the cell of {@code row} in this column. {@code kind} is {@link #classifyRow}. */
@@ -109,18 +126,22 @@ final class CsvTotalDetector {
             .anyMatch(sum -> sum.approximatesAmount(amount))) {
       throw createException(row);
     }
+    boolean isStatistic =
+        kind == RowKind.STATISTIC || (kind == RowKind.POSSIBLE_STATISTIC && isStatistic(amount));
+    hasStatisticWordInData |= kind == RowKind.POSSIBLE_STATISTIC && !isStatistic;
     int emptyCellCount = row.countEmptyCells();
     boolean isGenericKey = GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches();
     boolean lacksKey = emptyCellCount > maximumEmptyCellCount || (isGenericKey && !hasGenericKey);
     if (isUnlabelledTotal(total, amount, lacksKey)
         || isUnlabelledTotal(totalAfterFirst, amount, lacksKey)
         || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)) {
-      trailingCandidate = new Candidate(row, amount);
-    } else if (kind != RowKind.STATISTIC) {
+      trailingCandidate = new Candidate(row, amount, statistics);
+    } else if (!isStatistic) {
       trailingCandidate = null;
     }
-    if (kind != RowKind.STATISTIC) {
+    if (!isStatistic) {
       totalWithoutStatistics = totalWithoutStatistics.addAmount(amount);
+      statistics = statistics.addAmount(amount.doubleValue());
     }
     hasGenericKey |= isGenericKey;
     amounts.addLast(amount);
@@ -130,11 +151,17 @@ final class CsvTotalDetector {
     if (leadingCandidate != null) {
       totalAfterFirst = totalAfterFirst.addAmount(amount);
     } else if (isLabelled && total.addendCount() == 0) {
-      leadingCandidate = new Candidate(row, amount);
+      leadingCandidate = new Candidate(row, amount, CsvStatistics.EMPTY);
     }
     maximumEmptyCellCount = Math.max(maximumEmptyCellCount, emptyCellCount);
     total = total.addAmount(amount);
     subtotal = isLabelled ? Sum.EMPTY : subtotal.addAmount(amount);
+  }
+
+  private boolean isStatistic(BigDecimal amount) {
+    return !hasStatisticWordInData
+        && (trailingCandidate == null ? statistics : trailingCandidate.precedingStatistics())
+            .containsAmount(amount);
   }
 
   private boolean isUnlabelledTotal(Sum sum, BigDecimal amount, boolean lacksKey) {
