@@ -3,8 +3,10 @@ package dev.stagewrite.query.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.query.predicate.ValueRange;
+import dev.stagewrite.query.source.csv.CsvConversions;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ final class DirectoryConflicts {
           || (range.upper() instanceof byte[] bytes && bytes.length > 0);
     }
     if (!range.mayHaveValue()) {
-      return !DirectoryColumns.isNullText(text);
+      return !allowsNull(text);
     }
     Object value = ValueRange.ofConstant(type, text).lower();
     return value != null
@@ -35,7 +37,7 @@ final class DirectoryConflicts {
   /** Returns whether {@code range} proves that every row has the value {@code text}. */
   static boolean hasOnlyValue(ValueRange range, SqlType type, @Nullable String text) {
     if (text == null || !range.mayHaveValue()) {
-      return !range.mayHaveValue() && (text == null || DirectoryColumns.isNullText(text));
+      return !range.mayHaveValue() && (text == null || allowsNull(text));
     }
     Object value = ValueRange.ofConstant(type, text).lower();
     return value != null
@@ -46,6 +48,11 @@ final class DirectoryConflicts {
                     bound != null
                         && bound.getClass() == value.getClass()
                         && ValueRange.compareBounds(bound, value) == 0);
+  }
+
+  /** Returns whether a file may store NULL below a directory with the value {@code text}. */
+  static boolean allowsNull(String text) {
+    return CsvConversions.NULL_DIRECTORY_TEXTS.contains(text.toLowerCase(Locale.ROOT));
   }
 
   private static boolean isDifferent(@Nullable Object bound, Object value) {

@@ -46,6 +46,11 @@ final class DirectoryValueVerifier {
       // Hive and Spark give an empty string the directory of NULL, and pandas gives it to NaN.
       return "%1$s IS NULL OR lower(%1$s::VARCHAR) IN ('', 'null', 'nan')".formatted(value);
     }
+    return (DirectoryConflicts.allowsNull(text) ? value + " IS NULL OR " : "")
+        + formatEquality(value, text);
+  }
+
+  private String formatEquality(String value, String text) {
     String literal = Sql.quoteLiteral(text);
     String equality = "%s = TRY_CAST(%s AS %s)".formatted(value, literal, column.type());
     // A directory such as 202701 or 2027-01-05-10 names a period.

@@ -116,6 +116,24 @@ class DirectoryValueTest extends InputTestBase {
             footer.getRow_groups().get(0).getColumns().get(0).getMeta_data().unsetStatistics());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "None, chr(97)",
+    "None, 1",
+    "nan, chr(97)",
+    "nan, 1e0",
+    "NaT, DATE '2027-01-05'",
+    "<NA>, 1"
+  })
+  void readsNullBelowADirectoryWithAPythonNullText(String text, String value) throws IOException {
+    String nullSql = "nullif(%1$s, %1$s)".formatted(value);
+    fixture.writeParquet("in/v=" + text + "/1.parquet", "SELECT " + nullSql + " AS v");
+    writeWithoutStatistics("in/v=" + text, nullSql);
+    assertThat(fixture.readRows("in")).containsExactly("NULL", "NULL");
+    writeWithoutStatistics("other/v=" + text, value);
+    assertInvalid(() -> fixture.readRows("other"), "other values");
+  }
+
   @Test
   void refusesNullBelowADirectoryWithAValue() throws IOException {
     fixture.writeParquet("in/v=1/0.parquet", "SELECT unnest([1, NULL]) AS v");

@@ -4,6 +4,7 @@ import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * a date's fields, and drop digits and offsets.
  */
 public final class CsvConversions {
+  /** The directory values, in lower case, below which a file may store NULL. */
+  public static final List<String> NULL_DIRECTORY_TEXTS =
+      List.of("", "null", "none", "nan", "nat", "<na>");
+
   private static final Pattern SUBMICROSECOND_PATTERN = Pattern.compile(":\\d\\d\\.\\d{6}0*[1-9]");
   private static final Pattern MIDNIGHT_PATTERN = Pattern.compile(".* 00:00:00(\\.0+)?");
   private static final Pattern NON_FINITE_PATTERN = Pattern.compile("(?i)[-+]?(nan|inf(inity)?)");

@@ -287,12 +287,13 @@ public final class CsvTable implements AutoCloseable {
         .query(
             String.format(
                 java.util.Locale.ROOT,
-                "SELECT file_index FROM %1$s WHERE (text%2$d IS NULL AND lower(%3$s) NOT IN ('', 'null', 'nan', 'none') AND NOT list_contains(%5$s::VARCHAR[], %3$s)) OR (text%2$d <> %3$s AND TRY_CAST(value%2$d AS %4$s) IS DISTINCT FROM TRY_CAST(%3$s AS %4$s)) LIMIT 1",
+                "SELECT file_index FROM %1$s WHERE (text%2$d IS NULL AND lower(%3$s) NOT IN %6$s AND NOT list_contains(%5$s::VARCHAR[], %3$s)) OR (text%2$d <> %3$s AND TRY_CAST(value%2$d AS %4$s) IS DISTINCT FROM TRY_CAST(%3$s AS %4$s)) LIMIT 1",
                 NAME,
                 index,
                 textSql,
                 types.get(index),
-                nullTexts.stream().map(Sql::quoteLiteral).toList()),
+                nullTexts.stream().map(Sql::quoteLiteral).toList(),
+                CsvConversions.NULL_DIRECTORY_TEXTS.stream().map(Sql::quoteLiteral).toList()),
             row -> row.getInt(1))
         .forEach(fileIndex -> conflictingFiles.put(names.get(index), files.get(fileIndex)));
   }
