@@ -6,7 +6,6 @@ import dev.stagewrite.query.type.SqlType.Kind;
 import dev.stagewrite.query.type.SqlTypes;
 import java.math.BigDecimal;
 import java.util.Objects;
-import java.util.StringJoiner;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
@@ -127,8 +126,11 @@ public record LeafType(
     SchemaElement element = annotations.deepCopy();
     Kind kind = target.getKind();
     if (needsConversion(target) && isNanosecondInt96()) {
-      // DuckDB reads INT96 in microseconds. Twelve plain bytes have the same encodings.
-      element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(INT96_BYTES);
+      // DuckDB reads INT96 in microseconds. An interval has the same size and encodings.
+      element
+          .setType(Type.FIXED_LEN_BYTE_ARRAY)
+          .setType_length(INT96_BYTES)
+          .setConverted_type(ConvertedType.INTERVAL);
     } else if (needsConversion(target) || (kind == Kind.BLOB && getKind() != Kind.NULL)) {
       element.setConverted_type(null).unsetLogicalType();
     } else if (kind == Kind.VARCHAR && element.getType() == Type.BYTE_ARRAY) {
@@ -159,18 +161,25 @@ public record LeafType(
     if (getKind() == Kind.DATE) {
       return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
     }
-    String number = isNanosecondInt96() ? formatInt96Nanos(value) : value;
     if (isNanosecondInt96() && !SqlTypes.removeNanoseconds(target).equals(target)) {
-      String local = "make_timestamp_ns(" + number + "::BIGINT)";
+      // The first day of the range starts below the minimum of a BIGINT.
+      String local =
+          "make_timestamp_ns((%s * 86400000000000::HUGEINT + %s)::BIGINT)"
+              .formatted(formatInt96Days(value), formatInt96Nanos(value));
       // A cast to an instant would apply the time zone.
       return isInstant(target) ? "(" + local + "::VARCHAR || '+00')" : local;
     }
     String micros =
-        formatMicros(fieldName, number, isTruncated) + (isNanosecondInt96() ? "::BIGINT" : "");
+        isNanosecondInt96()
+            ? "(%s * 86400000000 + %s)"
+                .formatted(
+                    formatInt96Days(value),
+                    formatMicros(fieldName, formatInt96Nanos(value), isTruncated))
+            : formatMicros(fieldName, value, isTruncated);
     return switch (target.getKind()) {
       case INTERVAL -> "to_microseconds(" + micros + ")";
       case TIME -> "(TIME '00:00:00' + to_microseconds(" + micros + "))";
-      default -> formatTimestamp(number, micros, isInstant(target) ? "timestamptz" : "timestamp");
+      default -> formatTimestamp(value, micros, isInstant(target) ? "timestamptz" : "timestamp");
     };
   }
 
@@ -194,25 +203,18 @@ public record LeafType(
   }
 
   /**
-   * The bytes are the nanoseconds of the day, and then the Julian day. The result is a HUGEINT,
-   * which holds dates after 2262.
+   * Returns the nanoseconds of the day, whose two halves are the months and the days of {@code
+   * interval}.
    */
-  private static String formatInt96Nanos(String blob) {
-    return "(("
-        + formatLittleEndian(blob, Long.BYTES, INT96_BYTES)
-        + " - "
-        + EPOCH_JULIAN_DAY
-        + ") * 86400000000000::HUGEINT + "
-        + formatLittleEndian(blob, 0, Long.BYTES)
-        + ")";
+  private static String formatInt96Nanos(String interval) {
+    return "(day(%1$s) * 4294967296 + ((year(%1$s) * 12 + month(%1$s)) & 4294967295))"
+        .formatted(interval);
   }
 
-  private static String formatLittleEndian(String blob, int startIndex, int endIndex) {
-    StringJoiner bytes = new StringJoiner(" || ", "('0x' || hex(", "))::BIGINT");
-    for (int position = endIndex; position > startIndex; position--) {
-      bytes.add(blob + "[" + position + ":" + position + "]");
-    }
-    return bytes.toString();
+  /** Returns the days since the epoch. The milliseconds of {@code interval} are the Julian day. */
+  private static String formatInt96Days(String interval) {
+    return "(hour(%1$s) * 3600000 + minute(%1$s) * 60000 + millisecond(%1$s) - %2$s)"
+        .formatted(interval, EPOCH_JULIAN_DAY);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.source;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.example.data.Group;
@@ -61,13 +64,38 @@ final class RandomParquetFile {
           "fixed_len_byte_array(9) %s (DECIMAL(20,4))",
           "fixed_len_byte_array(16) %s (DECIMAL(38,10))");
 
+  /** The footer keys with which INT96 reaches the readers as a timestamp. */
+  enum FooterKey {
+    SPARK_VERSION,
+    ARROW_SCHEMA
+  }
+
   private RandomParquetFile() {}
+
+  /** The Arrow schema declares each INT96 column as a local time in microseconds. */
+  private static Map<String, String> createMetadata(FooterKey key, MessageType schema) {
+    if (key == FooterKey.SPARK_VERSION) {
+      return Map.of("org.apache.spark.version", "4.0.0");
+    }
+    FlatBufferBuilder builder = new FlatBufferBuilder();
+    return WriterMetadataTest.encodeSchema(
+        builder,
+        org.apache.arrow.flatbuf.Type.Timestamp,
+        Timestamp.createTimestamp(builder, TimeUnit.MICROSECOND, 0),
+        schema.getFields().stream()
+            .filter(
+                field ->
+                    field.asPrimitiveType().getPrimitiveTypeName()
+                        == PrimitiveType.PrimitiveTypeName.INT96)
+            .map(Type::getName)
+            .toList());
+  }
 
   static <T> T chooseElement(RandomGenerator random, List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  static void writeFile(Path path, Random random, int rowCount) throws IOException {
+  static void writeFile(Path path, Random random, int rowCount, FooterKey key) throws IOException {
     // Version 2 writes byte arrays without a dictionary in an encoding that the scan lacks.
     boolean isVersion2 = random.nextInt(3) == 0;
     StringBuilder fields = new StringBuilder();
@@ -85,8 +113,7 @@ final class RandomParquetFile {
     schema.getFields().forEach(field -> fillColumn(rows, field.asPrimitiveType(), random));
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(path))
-            // Only the INT96 of a microsecond writer reaches the readers as a timestamp.
-            .withExtraMetaData(Map.of("org.apache.spark.version", "4.0.0"))
+            .withExtraMetaData(createMetadata(key, schema))
             .withConf(new Configuration(false))
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withType(schema)

@@ -15,6 +15,7 @@ import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.predicate.InputFilter.Operator;
 import dev.stagewrite.query.scan.ScanFunction;
 import dev.stagewrite.query.scan.ScanRequest;
+import dev.stagewrite.query.source.RandomParquetFile.FooterKey;
 import dev.stagewrite.query.type.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the scan function with DuckDB's own Parquet reader. */
 class ScanPropertyTest extends InputTestBase {
@@ -79,14 +82,16 @@ class ScanPropertyTest extends InputTestBase {
     return digests.stream().findFirst();
   }
 
-  @Test
-  void returnsTheRowsOfDuckDbsReader() throws IOException {
+  @ParameterizedTest
+  @EnumSource(FooterKey.class)
+  void returnsTheRowsOfDuckDbsReader(FooterKey key) throws IOException {
     for (int seed = 0; seed < CASE_COUNT; seed++) {
       Random random = new Random(new Random(seed).nextLong());
       RandomParquetFile.writeFile(
           fixture.root.resolve("java.parquet"),
           random,
-          chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)));
+          chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)),
+          key);
       compareReaders("java.parquet", random, seed);
       try (FetchedInput fetched = fetchFile("java.parquet", List.of())) {
         fixture.writeParquet(
@@ -237,13 +242,14 @@ class ScanPropertyTest extends InputTestBase {
     }
   }
 
-  @Test
-  void readsDamagedPagesOrNamesTheObject() throws IOException {
+  @ParameterizedTest
+  @EnumSource(FooterKey.class)
+  void readsDamagedPagesOrNamesTheObject(FooterKey key) throws IOException {
     Path path = fixture.root.resolve("damaged.parquet");
     int refusedCount = 0;
     for (int seed = 0; seed < CASE_COUNT / 2; seed++) {
       Random random = new Random(new Random(seed).nextLong());
-      RandomParquetFile.writeFile(path, random, 40);
+      RandomParquetFile.writeFile(path, random, 40, key);
       byte[] original = Files.readAllBytes(path);
       int footerBytes =
           ByteBuffer.wrap(original).order(ByteOrder.LITTLE_ENDIAN).getInt(original.length - 8);

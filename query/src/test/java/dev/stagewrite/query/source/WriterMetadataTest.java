@@ -12,10 +12,13 @@ import dev.stagewrite.query.input.InputSplitter;
 import dev.stagewrite.query.input.PinnedInput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.format.KeyValue;
 import org.junit.jupiter.api.Test;
@@ -185,11 +189,20 @@ class WriterMetadataTest extends InputTestBase {
 
   private static Map<String, String> encodeSchema(
       FlatBufferBuilder builder, byte typeId, int typeOffset) {
-    int field =
-        Field.createField(builder, builder.createString("d"), true, typeId, typeOffset, 0, 0, 0);
+    return encodeSchema(builder, typeId, typeOffset, List.of("d"));
+  }
+
+  static Map<String, String> encodeSchema(
+      FlatBufferBuilder builder, byte typeId, int typeOffset, List<String> fieldNames) {
+    int[] fields =
+        fieldNames.stream()
+            .mapToInt(
+                name ->
+                    Field.createField(
+                        builder, builder.createString(name), true, typeId, typeOffset, 0, 0, 0))
+            .toArray();
     int schema =
-        Schema.createSchema(
-            builder, (short) 0, Schema.createFieldsVector(builder, new int[] {field}), 0, 0);
+        Schema.createSchema(builder, (short) 0, Schema.createFieldsVector(builder, fields), 0, 0);
     builder.finishSizePrefixed(
         Message.createMessage(builder, (short) 4, MessageHeader.Schema, schema, 0, 0));
     return Map.of("ARROW:schema", Base64.getEncoder().encodeToString(builder.sizedByteArray()));
@@ -309,5 +322,22 @@ class WriterMetadataTest extends InputTestBase {
     TruncatedSource.truncateColumns(sources, schemas -> true);
     assertThat(fixture.readRows(sources.values().iterator().next().pinInput(List.of())))
         .endsWith("1969-12-31 00:00:00.000001");
+  }
+
+  @Test
+  void decodesEveryBitOfUndeclaredInt96() throws IOException {
+    Random random = new Random(1);
+    List<Consumer<Group>> rowWriters = new ArrayList<>();
+    List<String> expectedRows = new ArrayList<>();
+    for (int index = 0; index < 5000; index++) {
+      int julianDay = random.nextInt(6_000_000);
+      long micros = random.nextLong(-86_400_000_000L, 86_400_000_000L);
+      NanoTime time = new NanoTime(julianDay, micros * 1000);
+      rowWriters.add(row -> row.append("d", time).append("ds", time));
+      expectedRows.add((julianDay - 2_440_588) * 86_400_000_000L + micros + "|true");
+    }
+    fixture.writeGroups("in.parquet", "optional int96 d; repeated int96 ds;", rowWriters);
+    assertThat(fixture.queryInput("in.parquet", "SELECT epoch_us(d), ds = [d] FROM t"))
+        .isEqualTo(expectedRows);
   }
 }
