@@ -35,6 +35,9 @@ public final class FetchedInput implements AutoCloseable {
           "(?:Could not (?:convert|parse) string|field format:|out of range:) (['\"])(.*?)\\1(?:[ ,]|$)",
           Pattern.MULTILINE);
 
+  private static final Pattern UNCONVERTED_NUMBER_PATTERN =
+      Pattern.compile("Conversion Error: [^\n]*? value \"?(-?[0-9][-+.e0-9]*)\"? (?:to|can't) ");
+
   private final InputFetcher fetcher;
   private final PinnedInput input;
   private final Set<String> columnNames;
@@ -199,27 +202,42 @@ public final class FetchedInput implements AutoCloseable {
         file.location(), scanFailures.get(scanFailures.size() - 1));
   }
 
-  /** Names the first file that stores the text whose conversion caused {@code failure}. */
+  /**
+   * Names the first file that stores the text or number whose conversion caused {@code failure}.
+   */
   private StagewriteException addFileOfValue(StagewriteException failure) {
     Matcher text = UNCONVERTED_TEXT_PATTERN.matcher(String.valueOf(failure.getMessage()));
-    String textColumns =
-        input.columns().stream()
-            .filter(
-                column ->
-                    columnNames.contains(column.name()) && column.type().equals(SqlType.VARCHAR))
-            .map(column -> Sql.quoteIdentifier(column.name()))
-            .collect(Collectors.joining(", "));
-    if (input.files().size() < 2 || textColumns.isEmpty() || !text.find()) {
+    Matcher number = UNCONVERTED_NUMBER_PATTERN.matcher(String.valueOf(failure.getMessage()));
+    boolean isText = text.find();
+    if (input.files().size() < 2 || !(isText || number.find())) {
       return failure;
     }
-    String literal = Sql.quoteLiteral(text.group(2));
+    String literal = Sql.quoteLiteral(isText ? text.group(2) : number.group(1));
+    // A cast to the column's type may round, and one to DOUBLE may equate two values.
+    String conditionFormat =
+        isText
+            ? "%1$s = %2$s"
+            : "(%1$s = TRY_CAST(%2$s AS %3$s) AND %1$s::DOUBLE = TRY_CAST(%2$s AS DOUBLE))";
+    List<String> conditions =
+        input.columns().stream()
+            .filter(column -> columnNames.contains(column.name()))
+            .filter(
+                column -> isText ? column.type().equals(SqlType.VARCHAR) : isNumber(column.type()))
+            .map(
+                column ->
+                    conditionFormat.formatted(
+                        Sql.quoteIdentifier(column.name()), literal, column.type()))
+            .toList();
+    if (conditions.isEmpty()) {
+      return failure;
+    }
     try (Engine engine = new Engine(fetcher.getScratchRoot(), 1)) {
       Predicate<FetchedInput> hasValue =
           part ->
               !engine
                   .query(
-                      "SELECT 1 FROM (%s) WHERE %s IN (%s) LIMIT 1"
-                          .formatted(part.getSelectSql(), literal, textColumns),
+                      "SELECT 1 FROM (%s) WHERE %s LIMIT 1"
+                          .formatted(part.getSelectSql(), String.join(" OR ", conditions)),
                       row -> true)
                   .isEmpty();
       return hasValue.test(this)
@@ -230,6 +248,13 @@ public final class FetchedInput implements AutoCloseable {
               failure.getCause())
           : failure;
     }
+  }
+
+  private static boolean isNumber(SqlType type) {
+    return switch (type.getKind()) {
+      case DECIMAL, FLOAT, DOUBLE -> true;
+      default -> type.isInteger();
+    };
   }
 
   /** Bisects the files by a {@code condition} that holds for all of them together. */
