@@ -4,7 +4,7 @@
 
 **Cause.** Without a stored checksum, only page checksums were verified.
 
-**Fix.** `StatisticsVerifier` compares the manifest's row count, and top-level values with the footer's statistics. The optional plan property `rowCount` marks such a file. Nested, floating-point and byte-array decimal columns have no bounds check.
+**Fix.** `StatisticsVerifier` compares the manifest's row count, and top-level values with the footer's statistics. The optional plan property `rowCount` marks such a file. [A later fix](bug-rewrite-nested-damage.md) covers the other types.
 
 **Impossible.** A changed value within the bounds, without a page checksum, gives a valid file.
 

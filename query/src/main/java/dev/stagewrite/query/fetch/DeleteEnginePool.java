@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The engines that decode delete files. Starting one takes longer than decoding a batch's deletes,
- * so they are kept until the process has needed none for a while. Thread-safe.
+ * The engines that decode delete files and verify statistics. Starting one takes longer than
+ * either, so they are kept until the process has needed none for a while. Thread-safe.
  */
 final class DeleteEnginePool {
   private static final Executor EXPIRY_EXECUTOR =

@@ -82,13 +82,7 @@ public final class ParquetFooter {
       throw new IOException("its footer length " + length + " is invalid");
     }
     beforeRead.accept(length);
-    // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
-    metadata =
-        Util.readFileMetaData(
-            ByteBufferInputStream.wrap(
-                offset >= tailOffset
-                    ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
-                    : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
+    metadata = readStoredMetadata();
     writerMetadata = new WriterMetadata(metadata);
     fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
     checkRowGroups(offset);
@@ -108,6 +102,18 @@ public final class ParquetFooter {
     writerMetadata = original.writerMetadata;
     fields = original.fields;
     statisticsOrders = original.statisticsOrders;
+  }
+
+  /** Parses the footer. Unlike {@link #getMetadata}, the result keeps bounds of undefined order. */
+  public FileMetaData readStoredMetadata() throws IOException {
+    int length = getFooterLength(tail);
+    long offset = tailOffset + tail.length - TRAILER_BYTES - length;
+    // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
+    return Util.readFileMetaData(
+        ByteBufferInputStream.wrap(
+            offset >= tailOffset
+                ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
+                : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
   }
 
   /** Returns a footer with the same metadata, which reads all chunks from {@code otherStore}. */

@@ -21,7 +21,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of a store or a file are reported with the object that shows them. */
 class InputEvidenceTest extends InputTestBase {
@@ -101,6 +106,93 @@ class InputEvidenceTest extends InputTestBase {
                 .setMax_value(new byte[] {1, 0, 0, 0}));
     assertThatThrownBy(() -> readVerifiedRows(3))
         .hasMessageContainingAll("0.parquet", "'id' contradict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void verifiesNestedFloatingPointAndByteArrayDecimalValues(int leafIndex) throws IOException {
+    Path path =
+        fixture.writeGroups(
+            "0.parquet",
+            """
+            optional float weight; optional double volume; optional fixed_len_byte_array(2) fee (DECIMAL(4,2));
+            optional group box { optional int32 height; repeated int64 codes; }
+            optional group rates (MAP) { repeated group key_value { required binary key (STRING); optional int32 value; } }""",
+            List.of(row -> addValues(row, -3), row -> {}, row -> addValues(row, 7)));
+    assertThat(readVerifiedRows(3)).hasSize(3);
+    fixture.editFooter(
+        path,
+        footer -> {
+          Statistics statistics =
+              footer
+                  .getRow_groups()
+                  .get(0)
+                  .getColumns()
+                  .get(leafIndex)
+                  .getMeta_data()
+                  .getStatistics();
+          statistics.setMax_value(statistics.getMin_value());
+        });
+    assertThatThrownBy(() -> readVerifiedRows(3))
+        .hasMessageContainingAll("0.parquet", "contradict");
+  }
+
+  private static void addValues(Group row, int value) {
+    row.append("weight", value / 10f)
+        .append("volume", value / 10d)
+        .append("fee", Binary.fromConstantByteArray(new byte[] {(byte) value, -1}));
+    row.addGroup("box").append("height", value).append("codes", (long) value).append("codes", 0L);
+    row.addGroup("rates").addGroup("key_value").append("key", "k" + value).append("value", value);
+  }
+
+  @Test
+  void ignoresBoundsThatNanOrAnOldWriterInvalidated() throws IOException {
+    Path path =
+        fixture.writeGroups(
+            "0.parquet",
+            "optional double volume; optional fixed_len_byte_array(8) fee (DECIMAL(18,2));",
+            List.of(
+                row ->
+                    row.append("volume", -1d).append("fee", Binary.fromString("\0\0\0\0\0\0\0a")),
+                row -> row.append("volume", Double.NaN)));
+    fixture.editFooter(
+        path,
+        footer ->
+            footer
+                .setCreated_by("parquet-cpp version 1.5.1-SNAPSHOT")
+                .getRow_groups()
+                .get(0)
+                .getColumns()
+                .forEach(
+                    chunk ->
+                        chunk
+                            .getMeta_data()
+                            .getStatistics()
+                            .setMin_value(new byte[8])
+                            .setMax_value(new byte[8])));
+    assertThat(readVerifiedRows(2)).hasSize(2);
+  }
+
+  @Test
+  void namesFileOfNumberThatCannotBeConverted() throws IOException {
+    for (int index = 0; index < 5; index++) {
+      fixture.writeParquet(
+          "in/" + index + ".parquet",
+          "SELECT %1$s::BIGINT AS n, %1$s::DECIMAL(18, 2) AS d, %1$s::DOUBLE AS f"
+              .formatted(index == 3 ? "3000000000" : "1"));
+    }
+    for (String expression :
+        List.of(
+            "n::INTEGER",
+            "n::DECIMAL(9,2)",
+            "d::DECIMAL(9,2)",
+            "d::DECIMAL(9,3)",
+            "d::INTEGER",
+            "f::INTEGER",
+            "f::DECIMAL(9,2)")) {
+      assertThatThrownBy(() -> fixture.queryInput("in", "SELECT " + expression + " FROM t"))
+          .hasMessageContaining("in/3.parquet");
+    }
   }
 
   private List<String> readVerifiedRows(long rowCount) {
