@@ -69,6 +69,11 @@
       <artifactId>avro</artifactId>
       <version>1.12.2</version>
     </dependency>
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
+    </dependency>
     <!-- Iceberg's REST catalog server. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>

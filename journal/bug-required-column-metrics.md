@@ -4,6 +4,6 @@
 
 **Cause.** It checked only ids and types.
 
-**Fix.** It refuses a missing required field, and a NULL count that absent parents cannot explain. Open: files without NULL counts, and fields of lists, maps and some optional structs.
+**Fix.** It refuses a missing required field, and a NULL count that absent parents cannot explain. [A later fix](bug-required-nested-null.md) covers the other NULLs.
 
 **Test.** `FooterMetricsTest`.

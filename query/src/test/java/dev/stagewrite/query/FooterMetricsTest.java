@@ -3,11 +3,14 @@ package dev.stagewrite.query;
 import static dev.stagewrite.core.ErrorCode.INVALID_INPUT;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.storage.Payload;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -15,13 +18,26 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tests {@link FileMetrics#ofParquet}, in this module because it has a Parquet writer. */
 class FooterMetricsTest {
@@ -136,5 +152,102 @@ class FooterMetricsTest {
     fields.removeIf(other -> other.fieldId() == field.fieldId());
     fields.add(field);
     return FileMetrics.ofParquet(file, PartitionSpec.builderFor(new Schema(fields)).build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"uncompressed, v1", "snappy, v1", "zstd, v2", "gzip, v1", "lz4_raw, v1"})
+  void refusesNullInRequiredNestedField(String codec, String version, @TempDir Path directory)
+      throws SQLException, IOException {
+    Schema schema =
+        new Schema(
+            optional(1, "box", Types.StructType.of(required(4, "height", Types.LongType.get()))),
+            optional(
+                2,
+                "items",
+                Types.ListType.ofRequired(
+                    5, Types.StructType.of(optional(6, "code", Types.LongType.get())))),
+            required(
+                3,
+                "rates",
+                Types.MapType.ofRequired(7, 8, Types.LongType.get(), Types.LongType.get())));
+    PartitionSpec spec = PartitionSpec.builderFor(schema).build();
+    List<String> names = List.of("box.height", "items.element", "rates", "rates.value");
+    for (int nullIndex = -1; nullIndex < names.size(); nullIndex++) {
+      Path path = directory.resolve(nullIndex + ".parquet");
+      try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+          Statement statement = connection.createStatement()) {
+        statement.execute(
+            """
+            COPY (SELECT if(v %% 3 = 0, NULL, {height: if(fault = 0, NULL, v)}) AS box,
+                    if(v %% 7 = 0, NULL, [if(fault = 1, NULL, {code: nullif(v %% 2, 0)})][:v %% 4]) AS items,
+                    if(fault = 2, NULL, if(v < 3000, MAP {}, MAP {v: if(fault = 3, NULL, v)})) AS rates
+                  FROM (SELECT range AS v, if(v = 4999, %d, -1) AS fault FROM range(5001)))
+            TO '%s' (COMPRESSION %s, PARQUET_VERSION %s, ROW_GROUP_SIZE 2048, FIELD_IDS {
+              box: {__duckdb_field_id: 1, height: 4},
+              items: {__duckdb_field_id: 2, element: {__duckdb_field_id: 5, code: 6}},
+              rates: {__duckdb_field_id: 3, key: 7, value: 8}})"""
+                .formatted(nullIndex, path, codec, version));
+      }
+      Payload payload = Payload.of(Files.readAllBytes(path));
+      if (nullIndex < 0) {
+        assertThat(FileMetrics.ofParquet(payload, spec).rowCount()).isEqualTo(5001);
+      } else {
+        assertFailure(
+            () -> FileMetrics.ofParquet(payload, spec),
+            INVALID_INPUT,
+            "'" + names.get(nullIndex) + "' is required");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(WriterVersion.class)
+  void refusesNullInRequiredColumnWithoutStatistics(WriterVersion version, @TempDir Path directory)
+      throws IOException {
+    MessageType type =
+        MessageTypeParser.parseMessageType(
+            "message row { optional int64 id = 1; optional group codes (LIST) = 2 { repeated group list { optional int64 element = 3; } } }");
+    PartitionSpec spec =
+        PartitionSpec.builderFor(
+                new Schema(
+                    required(1, "id", Types.LongType.get()),
+                    optional(2, "codes", Types.ListType.ofRequired(3, Types.LongType.get()))))
+            .build();
+    for (String nullName : List.of("", "id", "codes.element")) {
+      Path path = directory.resolve(nullName + "0.parquet");
+      try (ParquetWriter<Group> writer =
+          ExampleParquetWriter.builder(new LocalOutputFile(path))
+              .withConf(new Configuration(false))
+              .withType(type)
+              .withWriterVersion(version)
+              .withCompressionCodec(CompressionCodecName.ZSTD)
+              .withStatisticsEnabled(false)
+              .withPageRowCountLimit(200)
+              .build()) {
+        for (long id = 0; id < 1003; id++) {
+          Group row = new SimpleGroup(type);
+          if (id < 1002 || !nullName.equals("id")) {
+            row.add("id", id);
+          }
+          Group codes = row.addGroup("codes");
+          for (int index = 0; index < id % 4; index++) {
+            codes.addGroup("list").add("element", id);
+          }
+          if (id == 1002 && nullName.equals("codes.element")) {
+            codes.addGroup("list");
+          }
+          writer.write(row);
+        }
+      }
+      Payload payload = Payload.of(Files.readAllBytes(path));
+      if (nullName.isEmpty()) {
+        assertThat(FileMetrics.ofParquet(payload, spec).rowCount()).isEqualTo(1003);
+      } else {
+        assertFailure(
+            () -> FileMetrics.ofParquet(payload, spec),
+            INVALID_INPUT,
+            "'" + nullName + "' is required");
+      }
+    }
   }
 }

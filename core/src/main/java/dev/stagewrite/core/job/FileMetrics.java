@@ -58,8 +58,8 @@ public record FileMetrics(
 
   /**
    * Reads the metrics and the partition values of a Parquet file from its footer. Invalid input if
-   * a field id or type is not that of {@code spec.schema()}, or if the statistics do not show that
-   * all rows are in one partition.
+   * a field id or type is not that of {@code spec.schema()}, if a required field has a NULL, or if
+   * the statistics do not show that all rows are in one partition.
    */
   public static FileMetrics ofParquet(Payload file, PartitionSpec spec) {
     ParquetMetricsReader reader = new ParquetMetricsReader(file, spec.schema());

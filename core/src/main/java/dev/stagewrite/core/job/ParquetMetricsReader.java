@@ -41,17 +41,25 @@ final class ParquetMetricsReader {
   private static final int TRAILER_BYTES = 8;
   private static final int MAXIMUM_BOUND_BYTES = 256;
 
+  private final Payload file;
   private final Schema schema;
   private final FileMetaData footer;
   private final Map<Integer, FileMetrics.Column> columns = new LinkedHashMap<>();
   private int nextLeafIndex;
 
+  /**
+   * The required fields above the next leaf, itself included, that the file declares optional. The
+   * key is the definition level of a NULL in the field.
+   */
+  private final Map<Integer, Integer> uncheckedFieldIds = new LinkedHashMap<>();
+
   /** Refuses a file with a column whose field id or type is not that of {@code schema}. */
   ParquetMetricsReader(Payload file, Schema schema) {
+    this.file = file;
     this.schema = schema;
     this.footer = readFooter(file);
     Iterator<SchemaElement> elements = footer.schema.iterator();
-    readChildren(elements.next(), schema.asStruct(), elements, false, false);
+    readChildren(elements.next(), schema.asStruct(), elements, false, 0);
   }
 
   FileMetrics toMetrics(List<@Nullable ByteBuffer> partition) {
@@ -59,14 +67,13 @@ final class ParquetMetricsReader {
         footer.num_rows,
         partition,
         List.copyOf(columns.values()),
-        listChunks(0).stream()
-            .map(
-                chunk ->
-                    chunk.dictionary_page_offset > 0
-                        ? Math.min(chunk.dictionary_page_offset, chunk.data_page_offset)
-                        : chunk.data_page_offset)
-            .sorted()
-            .toList());
+        listChunks(0).stream().map(ParquetMetricsReader::getOffset).sorted().toList());
+  }
+
+  private static long getOffset(ColumnMetaData chunk) {
+    return chunk.dictionary_page_offset > 0
+        ? Math.min(chunk.dictionary_page_offset, chunk.data_page_offset)
+        : chunk.data_page_offset;
   }
 
   /** Returns the value that the statistics prove for every row, or refuses the file. */
@@ -103,18 +110,19 @@ final class ParquetMetricsReader {
       Type.NestedType parentType,
       Iterator<SchemaElement> elements,
       boolean isInRepeatedField,
-      boolean mayLackParent) {
+      int parentLevel) {
     Set<Types.NestedField> missingFields = new LinkedHashSet<>(parentType.fields());
     for (int index = 0; index < parent.num_children; index++) {
       SchemaElement element = elements.next();
       boolean isRepeated =
           isInRepeatedField || element.repetition_type == FieldRepetitionType.REPEATED;
+      int level = parentLevel + (element.repetition_type == FieldRepetitionType.REQUIRED ? 0 : 1);
       // The repeated group that holds a list's element or a map's entries is not a field.
       if (!element.isSetType()
           && !element.isSetField_id()
           && element.repetition_type == FieldRepetitionType.REPEATED
           && !parentType.isStructType()) {
-        readChildren(element, parentType, elements, true, true);
+        readChildren(element, parentType, elements, true, level);
         missingFields.clear();
         continue;
       }
@@ -127,19 +135,21 @@ final class ParquetMetricsReader {
             element.name, element, parentType);
       }
       missingFields.remove(field);
-      boolean isRequired = schema.findField(element.field_id).isRequired();
+      if (schema.findField(element.field_id).isRequired()
+          && element.repetition_type == FieldRepetitionType.OPTIONAL) {
+        uncheckedFieldIds.put(parentLevel, element.field_id);
+      }
       if (!element.isSetType()) {
-        readChildren(
-            element, type.asNestedType(), elements, isRepeated, mayLackParent || !isRequired);
+        readChildren(element, type.asNestedType(), elements, isRepeated, level);
       } else {
         int leafIndex = nextLeafIndex++;
         if (!isRepeated) {
           columns.put(element.field_id, readColumn(element.field_id, type, leafIndex));
         }
+        checkRequiredFields(leafIndex, level, isRepeated);
       }
     }
     checkMissingFields(missingFields);
-    checkNullCounts(parentType, mayLackParent);
   }
 
   /** Readers take a missing optional field for NULL, but disagree on a required one. */
@@ -153,27 +163,37 @@ final class ParquetMetricsReader {
     }
   }
 
-  /**
-   * A field's NULL count includes the rows without its parent, of which there are at most as many
-   * as any sibling has NULLs.
-   */
-  private void checkNullCounts(Type.NestedType parentType, boolean mayLackParent) {
-    Map<Types.NestedField, Long> nullCounts = new LinkedHashMap<>();
-    for (Types.NestedField field : parentType.fields()) {
-      FileMetrics.Column column = columns.get(field.fieldId());
-      if (column != null && column.nullCount() != null) {
-        nullCounts.put(field, column.nullCount());
+  /** Checks {@link #uncheckedFieldIds}. A NULL count does not say at which depth the NULLs are. */
+  private void checkRequiredFields(int leafIndex, int maximumLevel, boolean isRepeated) {
+    if (uncheckedFieldIds.isEmpty()) {
+      return;
+    }
+    DefinitionLevelReader reader = new DefinitionLevelReader(file, maximumLevel, isRepeated);
+    for (ColumnMetaData chunk : listChunks(leafIndex)) {
+      if (isRepeated
+          || !chunk.isSetStatistics()
+          || !chunk.statistics.isSetNull_count()
+          || chunk.statistics.null_count != 0) {
+        try {
+          reader.readChunk(chunk, getOffset(chunk));
+        } catch (IOException | RuntimeException e) {
+          throw new StagewriteException(
+              ErrorCode.INVALID_INPUT,
+              "Cannot check Parquet column %s for NULLs in a required field: %s. Declare the field REQUIRED in the file"
+                  .formatted(chunk.path_in_schema, e),
+              e);
+        }
       }
     }
-    nullCounts.forEach(
-        (field, nullCount) -> {
-          if (field.isRequired()
-              && nullCount > (mayLackParent ? Collections.min(nullCounts.values()) : 0)) {
+    uncheckedFieldIds.forEach(
+        (level, fieldId) -> {
+          if (reader.hasLevel(level)) {
             throw StagewriteException.ofInvalidInput(
-                "Column '%s' is required, but the Parquet file has nullCount=%d in it",
-                schema.findColumnName(field.fieldId()), nullCount);
+                "Column '%s' is required, but the Parquet file has a NULL in it",
+                schema.findColumnName(fieldId));
           }
         });
+    uncheckedFieldIds.clear();
   }
 
   private FileMetrics.Column readColumn(int fieldId, Type type, int leafIndex) {
