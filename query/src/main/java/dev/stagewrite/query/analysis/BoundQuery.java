@@ -66,8 +66,8 @@ public final class BoundQuery {
         IntStream.range(0, columns.size())
             .mapToObj(index -> new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
             .toList();
-    return !listStructure(plan)
-        .equals(listStructure(bindWithColumns(Map.of(inputName, renamedColumns))));
+    return !PlanJson.listStructure(plan)
+        .equals(PlanJson.listStructure(bindWithColumns(Map.of(inputName, renamedColumns))));
   }
 
   /** Returns the plan for other columns of some inputs, or a missing node if it does not bind. */
@@ -76,13 +76,6 @@ public final class BoundQuery {
     JsonNode otherPlan = bindStatement().path("plans").path(0);
     scannedInputs.forEach(this::createTable);
     return otherPlan;
-  }
-
-  /** Returns the node types and the column indexes of a plan, without any name. */
-  private static List<String> listStructure(JsonNode root) {
-    return PlanJson.listObjects(root).stream()
-        .map(node -> PlanJson.getType(node) + node.path("index"))
-        .toList();
   }
 
   /** Checks the calls that macros and views expand to. */

@@ -122,6 +122,11 @@ public final class PlanJson {
         .toList();
   }
 
+  /** Returns the node types and the column indexes of a plan, without any name. */
+  public static List<String> listStructure(JsonNode root) {
+    return listObjects(root).stream().map(node -> getType(node) + node.path("index")).toList();
+  }
+
   /** Returns all objects in a tree, the root included, each before its descendants. */
   public static List<JsonNode> listObjects(JsonNode root) {
     List<JsonNode> objects = new ArrayList<>();

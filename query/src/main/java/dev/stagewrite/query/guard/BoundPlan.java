@@ -61,6 +61,11 @@ final class BoundPlan {
     return nodes.stream().filter(filter).toList();
   }
 
+  /** Returns the node types and column indexes, which no spelling of a name changes. */
+  List<String> listStructure() {
+    return PlanJson.listStructure(nodes.get(0));
+  }
+
   /** Returns the scans of the distinct outer values of correlated subqueries. */
   List<JsonNode> listOuterKeyScans() {
     return findNodes(

@@ -90,9 +90,36 @@ final class ColumnsExpander {
     if (columns.stream().map(column -> column.path("second")).distinct().count() == 1) {
       return List.of(item);
     }
-    return columns.stream()
-        .map(column -> substituteColumn(item, star, column.path("first").asText()))
+    List<String> names = columns.stream().map(column -> column.path("first").asText()).toList();
+    return names.stream()
+        .map(
+            name ->
+                listReplacements(star, name).isEmpty()
+                    ? substituteColumn(item, star, name)
+                    : excludeOtherColumns(item, name, names))
         .toList();
+  }
+
+  private static List<JsonNode> listReplacements(JsonNode star, String columnName) {
+    return star.path("replace_list")
+        .valueStream()
+        .filter(entry -> entry.path("key").asText().equalsIgnoreCase(columnName))
+        .toList();
+  }
+
+  /** The star stays, so that DuckDB applies the replacement and names the result. */
+  private static JsonNode excludeOtherColumns(
+      JsonNode item, String columnName, List<String> columnNames) {
+    JsonNode copy = item.deepCopy();
+    for (ObjectNode star : listStars(copy)) {
+      List<JsonNode> replacements = listReplacements(star, columnName);
+      star.remove("rename_list");
+      star.putArray("replace_list").addAll(replacements);
+      columnNames.stream()
+          .filter(name -> !name.equals(columnName))
+          .forEach(star.withArray("/exclude_list")::add);
+    }
+    return copy;
   }
 
   /** Omits an unpacked COLUMNS, which does not repeat the enclosing expression. */
@@ -108,6 +135,8 @@ final class ColumnsExpander {
   /** Returns the columns of {@code star} in order, as the serialized fields of struct types. */
   private List<JsonNode> bindColumns(ObjectNode star) {
     ObjectNode original = star.deepCopy();
+    // RENAME has no effect below an expression, but would name the probe's field.
+    star.remove("rename_list");
     trees.replaceExpression(
         star, "struct_extract_at(struct_pack($1, " + MARKER_FIELD + " := 0), 1)", star);
     BoundPlan plan = new BoundPlan(engine, trees.formatQuery(query), query, inputs);

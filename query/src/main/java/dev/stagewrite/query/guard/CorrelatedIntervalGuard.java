@@ -6,10 +6,12 @@ import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,10 +60,9 @@ final class CorrelatedIntervalGuard {
     return markerCount > 0;
   }
 
-  /** The replacement equals the reference, so it is also right for an inner column of that name. */
   private void addMarker(ObjectNode select, ObjectNode table, String columnName) {
-    List<ObjectNode> references = listReferences(select, table, columnName);
-    if (references.isEmpty()) {
+    List<ObjectNode> candidates = listReferences(select, table, columnName);
+    if (candidates.isEmpty()) {
       return;
     }
     String marker = "stagewrite_interval_" + markerCount;
@@ -75,22 +76,19 @@ final class CorrelatedIntervalGuard {
             .withObject("/from_table");
     wrapper.withObject("/subquery/node").set("from_table", original);
     table.removeAll().setAll(wrapper.put("alias", TableGuards.getTableName(original)));
-    if (!hasIntervalColumn(table, marker)) {
-      table.removeAll().setAll(original);
+    boolean isInterval = hasIntervalColumn(table, marker);
+    table.removeAll().setAll(original);
+    if (!isInterval) {
       return;
     }
-    hideMarker(select, TableGuards.getTableName(table), marker, columnName);
-    for (JsonNode item : select.path("select_list")) {
-      if (!item.has("alias")
-          && item.findValue("subquery") != null
-          && listOwnNodes(item).stream().noneMatch(node -> hasType(node, "STAR"))) {
-        ((ObjectNode) item).put("alias", trees.formatExpression(item));
-      }
+    trees.keepColumnNames(query, candidates);
+    List<ObjectNode> references = filterOuterReferences(select, table, columnName, candidates);
+    if (references.isEmpty()) {
+      return;
     }
+    table.removeAll().setAll(wrapper);
+    hideMarker(select, TableGuards.getTableName(table), marker, columnName);
     for (ObjectNode reference : references) {
-      if (!reference.has("alias") && isSelectItem(select, reference)) {
-        reference.put("alias", TreeEditor.getColumnName(reference));
-      }
       trees.replaceExpression(
           reference, "CASE WHEN " + marker + " = '' THEN NULL ELSE $1 END", reference);
     }
@@ -98,6 +96,68 @@ final class CorrelatedIntervalGuard {
     if (bindQuery().findNodes(node -> node.has("plans")).isEmpty()) {
       throw createRefusal(columnName);
     }
+  }
+
+  /**
+   * Omits the inner columns, aliases and lambda parameters. A reference is to {@code table} if the
+   * plan stays the same when it is qualified with that table's name.
+   */
+  private List<ObjectNode> filterOuterReferences(
+      ObjectNode select, ObjectNode table, String columnName, List<ObjectNode> candidates) {
+    if (QueryGuards.hasMergedKey(select.path("from_table"))) {
+      // The merged key of a full join reads both tables.
+      return candidates;
+    }
+    ObjectNode original = table.objectNode().setAll(table);
+    if (TableGuards.getTableName(table).isEmpty()) {
+      table.put("alias", "stagewrite_outer");
+    }
+    String tableName = TableGuards.getTableName(table);
+    List<String> structure = bindQuery().listStructure();
+    List<ObjectNode> references = new ArrayList<>();
+    List<ObjectNode> unqualified = new ArrayList<>();
+    for (ObjectNode candidate : candidates) {
+      (candidate.at("/column_names/0").asText().equalsIgnoreCase(columnName)
+                  && !isQualified(candidate, tableName)
+              ? unqualified
+              : references)
+          .add(candidate);
+    }
+    for (ObjectNode scope : listNodes(select)) {
+      // A select item matches a GROUP BY key only if both have the same spelling.
+      List<ObjectNode> group =
+          (TreeEditor.isQuery(scope) ? listOwnNodes(scope) : List.<ObjectNode>of())
+              .stream().filter(node -> containsNode(unqualified.stream(), node)).toList();
+      if (group.size() > 1 && bindQualified(group, tableName).equals(structure)) {
+        references.addAll(group);
+      } else {
+        group.stream()
+            .filter(node -> bindQualified(List.of(node), tableName).equals(structure))
+            .forEach(references::add);
+      }
+    }
+    table.removeAll().setAll(original);
+    return references;
+  }
+
+  /** Returns the plan's structure with qualified {@code references}; empty if that is invalid. */
+  private List<String> bindQualified(List<ObjectNode> references, String tableName) {
+    references.forEach(reference -> reference.withArray("/column_names").insert(0, tableName));
+    try {
+      return bindQuery().listStructure();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return List.of();
+    } finally {
+      references.forEach(reference -> reference.withArray("/column_names").remove(0));
+    }
+  }
+
+  private static boolean isQualified(JsonNode reference, String tableName) {
+    return reference.path("column_names").size() > 1
+        && reference.at("/column_names/0").asText().equalsIgnoreCase(tableName);
   }
 
   private static boolean isSelectItem(JsonNode root, JsonNode reference) {
@@ -149,10 +209,25 @@ final class CorrelatedIntervalGuard {
     TreeEditor.hideColumn(visibleItems, tableName, marker, () -> createRefusal(columnName));
   }
 
-  /** Omits the operands of comparisons, whose results are the same for equal intervals. */
+  /**
+   * Omits sort keys and the operands of comparisons, whose results are the same for equal
+   * intervals.
+   */
   private static List<ObjectNode> listReferences(
       ObjectNode select, ObjectNode table, String columnName) {
     String tableName = TableGuards.getTableName(table);
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.add(columnName);
+    // A subquery can read the column through the alias of an earlier select item.
+    for (JsonNode item : select.path("select_list")) {
+      if (item.has("alias")
+          && item.findValue("subquery") == null
+          && listUncomparedColumns(item).anyMatch(node -> readsColumn(node, tableName, names))) {
+        names.add(item.path("alias").asText());
+      }
+    }
+    List<JsonNode> sortKeys =
+        listNodes(select).stream().flatMap(QueryGuards::listSortKeys).toList();
     return listOwnNodes(select).stream()
         .flatMap(
             node ->
@@ -164,19 +239,14 @@ final class CorrelatedIntervalGuard {
                         ? Stream.of(node.path("right"))
                         : Stream.empty())
         .flatMap(CorrelatedIntervalGuard::listUncomparedColumns)
-        .filter(
-            node ->
-                node.at(
-                        "/column_names/"
-                            + (node.path("column_names").size() > 1
-                                    && node.at("/column_names/0")
-                                        .asText()
-                                        .equalsIgnoreCase(tableName)
-                                ? 1
-                                : 0))
-                    .asText()
-                    .equalsIgnoreCase(columnName))
+        .filter(node -> !containsNode(sortKeys.stream(), node))
+        .filter(node -> readsColumn(node, tableName, names))
         .toList();
+  }
+
+  private static boolean readsColumn(JsonNode reference, String tableName, Set<String> names) {
+    return names.contains(
+        reference.at("/column_names/" + (isQualified(reference, tableName) ? 1 : 0)).asText());
   }
 
   private static Stream<ObjectNode> listUncomparedColumns(JsonNode node) {

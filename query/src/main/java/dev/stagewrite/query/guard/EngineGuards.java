@@ -49,6 +49,9 @@ public final class EngineGuards {
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
     BoundPlan plan = new BoundPlan(engine, sql, query, inputs);
+    if (ChainedCalls.rewriteQuery(trees, query)) {
+      return rewriteSql(engine, trees.formatQuery(query) + "\n", inputs);
+    }
     PlanRefusals.checkPlan(plan, query);
     if (new CorrelatedIntervalGuard(engine, query, inputs).rewriteQuery(plan)) {
       sql = trees.formatQuery(query) + "\n";
@@ -100,9 +103,17 @@ public final class EngineGuards {
     return true;
   }
 
+  /** The star of {@code count(*)} or of a subquery does not repeat the item. */
   static boolean isNamedByText(JsonNode item) {
+    List<ObjectNode> nodes = TreeEditor.listOwnNodes(item);
     return item.path("alias").asText().isEmpty()
-        && TreeEditor.listNodes(item).stream().noneMatch(node -> TreeEditor.hasType(node, "STAR"));
+        && nodes.stream().filter(node -> TreeEditor.hasType(node, "STAR")).count()
+            == nodes.stream()
+                .filter(node -> TreeEditor.getFunctionName(node).equals("count"))
+                .map(call -> call.at("/arguments/0/expression"))
+                .filter(
+                    star -> TreeEditor.hasType(star, "STAR") && !star.path("columns").asBoolean())
+                .count();
   }
 
   /**

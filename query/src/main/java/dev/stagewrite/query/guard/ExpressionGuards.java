@@ -7,7 +7,6 @@ import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.StagewriteException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,13 +37,6 @@ final class ExpressionGuards {
     }
     if (isCall(node, "date_diff", "datediff") && arguments.size() == 3 && !isUtc) {
       return rewriteDifference(node, arguments.get(0), arguments.get(1), arguments.get(2));
-    }
-    if (!isUtc
-        && node.has("schema")
-        && (isCall(node, "date_trunc", "datetrunc") || isCall(node, "date_diff", "datediff"))) {
-      throw StagewriteException.ofInvalidInput(
-          "Outside UTC, pass the part to %s() as its first argument, not before a dot",
-          TreeEditor.getFunctionName(node));
     }
     // A filter on the cast becomes a range of 24 hours on the column, but a day can have 25.
     return isCast(node, "DATE")

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -29,6 +28,13 @@ final class NanosecondGuard {
         WHEN 'TIMESTAMPTZ_NS' THEN coalesce(cast_to_type(make_timestamptz(%s), $1), $1)
         ELSE $1 END"""
           .formatted(formatMicroseconds("TIMESTAMP_NS"), formatMicroseconds("TIMESTAMPTZ_NS"));
+
+  /** {@link #TEMPLATE} repeats its operand 14 times, so a larger one is a lambda's argument. */
+  private static final int MAXIMUM_REPEATED_NODE_COUNT = 1000;
+
+  private static final String LAMBDA_TEMPLATE =
+      "list_transform([$1], lambda stagewrite_timestamp: %s)[1]"
+          .formatted(TEMPLATE.replace("$1", "stagewrite_timestamp"));
 
   private final TreeEditor trees;
   private final IdentityHashMap<JsonNode, JsonNode> roundingCalls;
@@ -58,9 +64,12 @@ final class NanosecondGuard {
         && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches();
   }
 
+  private static boolean isDateFunction(JsonNode node) {
+    return FUNCTION_PATTERN.matcher(TreeEditor.getFunctionName(node)).matches();
+  }
+
   /** Returns the arguments of {@code call} that its bound form casts implicitly. */
   private static List<JsonNode> listRoundedArguments(ObjectNode call, JsonNode bound) {
-    TreeEditor.unchainCall(call, bound);
     List<JsonNode> arguments = SyntaxTrees.listArguments(call);
     return IntStream.range(0, arguments.size())
         .filter(
@@ -68,7 +77,6 @@ final class NanosecondGuard {
                 arguments.size() == bound.path("children").size()
                     && isRoundingCast(BoundPlan.getOperand(bound, index)))
         .mapToObj(arguments::get)
-        .filter(argument -> !isCoarseCast(argument))
         .toList();
   }
 
@@ -82,19 +90,20 @@ final class NanosecondGuard {
     List<JsonNode> operands = List.of();
     if (isCoarseCast(node)) {
       operands = List.of(node.path("child"));
-    } else if (FUNCTION_PATTERN
-        .matcher(node.path("function_name").asText().toLowerCase(Locale.ROOT))
-        .matches()) {
+    } else if (isDateFunction(node)) {
       operands = SyntaxTrees.listArguments(node);
     } else if (roundingCalls.get(node) instanceof ObjectNode bound) {
       operands = listRoundedArguments(node, bound);
     }
     List<JsonNode> variables =
-        operands.stream().filter(operand -> TreeEditor.countColumns(operand) > 0).toList();
-    variables.forEach(
-        operand ->
-            TreeEditor.replaceNode(
-                (ObjectNode) operand, trees.createExpression(TEMPLATE, operand)));
+        operands.stream()
+            .filter(operand -> !isCoarseCast(operand) && !isDateFunction(operand))
+            .filter(operand -> TreeEditor.countColumns(operand) > 0)
+            .toList();
+    for (JsonNode operand : variables) {
+      boolean isLarge = TreeEditor.listNodes(operand).size() > MAXIMUM_REPEATED_NODE_COUNT;
+      trees.replaceExpression((ObjectNode) operand, isLarge ? LAMBDA_TEMPLATE : TEMPLATE, operand);
+    }
     return !variables.isEmpty();
   }
 }

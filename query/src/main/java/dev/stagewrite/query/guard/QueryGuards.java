@@ -99,22 +99,24 @@ final class QueryGuards {
       return false;
     }
     List<JsonNode> keys =
-        select
-            .path("modifiers")
-            .valueStream()
-            .flatMap(
-                modifier ->
-                    Stream.concat(
-                        modifier
-                            .path("orders")
-                            .valueStream()
-                            .map(order -> order.path("expression")),
-                        modifier.path("distinct_on_targets").valueStream()))
+        listSortKeys(select)
             .map(key -> hasType(key, "COLLATE") ? key.path("child") : key)
             .filter(key -> hasType(key, "POSITIONAL_REFERENCE"))
             .toList();
     keys.forEach(key -> trees.replaceExpression((ObjectNode) key, key.path("index").asText()));
     return !keys.isEmpty();
+  }
+
+  /** Returns the keys of the ORDER BY and DISTINCT ON clauses of {@code query}. */
+  static Stream<JsonNode> listSortKeys(JsonNode query) {
+    return query
+        .path("modifiers")
+        .valueStream()
+        .flatMap(
+            modifier ->
+                Stream.concat(
+                    modifier.path("orders").valueStream().map(order -> order.path("expression")),
+                    modifier.path("distinct_on_targets").valueStream()));
   }
 
   private static boolean hasUnnest(JsonNode select) {
@@ -170,7 +172,7 @@ final class QueryGuards {
     }
   }
 
-  private static boolean hasMergedKey(JsonNode table) {
+  static boolean hasMergedKey(JsonNode table) {
     return hasType(table, "JOIN")
         && ((table.path("join_type").asText().equals("FULL") && !table.hasNonNull("condition"))
             || hasMergedKey(table.path("left"))

@@ -10,11 +10,15 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.relation.TreePrinter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -151,20 +155,28 @@ final class TreeEditor {
     path.set(path.size() - 1, name);
   }
 
-  /** Turns {@code x.f(y)} into {@code f(x, y)} if {@code bound} has x as an operand. */
-  static void unchainCall(ObjectNode call, JsonNode bound) {
-    if (!call.has("schema") || call.path("arguments").size() + 1 != bound.path("children").size()) {
+  /**
+   * Gives each select item that is named by its text, and contains one of {@code editedNodes}, that
+   * text as its alias. Call it before the edit.
+   */
+  void keepColumnNames(JsonNode query, Collection<? extends JsonNode> editedNodes) {
+    if (editedNodes.isEmpty()) {
       return;
     }
-    ArrayNode path = call.withArray("/qualified_name/path");
-    call.withObject("/qualified_name").putArray("path").add(path.remove(path.size() - 1));
-    call.remove(List.of("schema", "catalog"));
-    call.withArray("/arguments")
-        .insertObject(0)
-        .putObject("expression")
-        .put("class", "COLUMN_REF")
-        .put("type", "COLUMN_REF")
-        .set("column_names", path);
+    Set<JsonNode> targets = Collections.newSetFromMap(new IdentityHashMap<>());
+    targets.addAll(editedNodes);
+    // An outer name must not contain the alias of an inner item.
+    for (JsonNode node : PlanJson.listObjects(query)) {
+      for (JsonNode item : node.path("select_list")) {
+        if (EngineGuards.isNamedByText(item)
+            && listNodes(item).stream().anyMatch(targets::contains)) {
+          ((ObjectNode) item)
+              .put(
+                  "alias",
+                  hasType(item, "COLUMN_REF") ? getColumnName(item) : formatExpression(item));
+        }
+      }
+    }
   }
 
   static boolean isVolatile(JsonNode expression) {

@@ -92,7 +92,6 @@ final class TypedGuards {
       return rewriteExtreme(node);
     }
     if (isCompoundShift(bound)) {
-      TreeEditor.unchainCall(node, bound);
       return rewriteShift(
           node,
           PlanJson.getFunctionName(bound),

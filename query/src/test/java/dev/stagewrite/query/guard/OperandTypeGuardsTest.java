@@ -40,6 +40,22 @@ class OperandTypeGuardsTest {
           SELECT id, v FROM e, unnest([term]) u(v) => 1|1 month;2|30 days
           SELECT id, v FROM (SELECT id, [term] AS terms FROM e), unnest(terms) u(v) => 1|1 month;2|30 days
           SELECT id, day(v) FROM e, unnest([ts + term]) u(v) => 1|1;2|31
+          SELECT id, (SELECT x AS term FROM (SELECT range AS x, -range AS term FROM range(3)) WHERE ts + e.term > ts ORDER BY term LIMIT 1) FROM e => 1|0;2|0
+          SELECT id, (SELECT count(*) FROM (SELECT DISTINCT ON (term) 0 AS term FROM range(3) r(term) WHERE ts + e.term > ts)) FROM e => 1|1;2|1
+          SELECT id, (SELECT max(term) FROM range(3) r(term)), (SELECT count(*) FROM e i WHERE i.term = o.term) FROM e o GROUP BY id, term => 1|2|2;2|2|2
+          SELECT id, (SELECT list_transform([1], lambda term: term + 1)[1] + day(ts + e.term)) FROM e => 1|3;2|33
+          SELECT id, (SELECT day(ts + term) FROM range(3) GROUP BY day(ts + term)) FROM e => 1|1;2|31
+          SELECT term AS duration, (SELECT day(ts + duration)) FROM e => 1 month|1;30 days|31
+          SELECT (SELECT term.to_json()) FROM e => "1 month";"30 days"
+          SELECT id, day(l."(ts + term)") FROM e, LATERAL (SELECT ts + term) l => 1|1;2|31
+          SELECT COLUMNS(* REPLACE (id * 2 AS ID))::DECIMAL(4, 2) FROM (SELECT id, fee FROM e) => 2.00|12.35;4.00|12.35
+          SELECT id FROM (SELECT id, fee FROM e) WHERE COLUMNS(* REPLACE (id - 1 AS id))::DECIMAL(4, 2) > 0 => 2
+          SELECT COLUMNS(* RENAME (id AS fee, fee AS id))::DECIMAL(4, 2) FROM (SELECT id, fee FROM e) => 1.00|12.35;2.00|12.35
+          SELECT DISTINCT m.year(), o.m.last_day(), o.s.m.year() FROM (SELECT n - INTERVAL 5 HOUR AS m, {'m': m} AS s, n AS x FROM e) o => 2026|2026-12-31|2026
+          SELECT n.hour() + count(*) FROM e GROUP BY hour(n) => 6
+          SELECT "n.age(n)" FROM (SELECT n.age(n) FROM e GROUP BY n) => 00:00:00
+          SELECT DISTINCT hour(date_trunc('minute', date_trunc('second', date_trunc('second', date_trunc('second', n::TIMESTAMP))))) FROM e => 4
+          SELECT DISTINCT hour(coalesce(date_trunc('day', coalesce(date_trunc('day', coalesce(last_day(coalesce(n::DATE, n)), n)), n)), n)) FROM e => 0
           WITH RECURSIVE u AS (SELECT 7 UNION SELECT 8), r(k) AS (SELECT 0 UNION ALL (SELECT k + 1 FROM r WHERE k < 1 LIMIT 1)) FROM r UNION ALL FROM u => 0;1;7;8
           """)
   void returnsExpectedRows(String sql, String expectedRows) {
