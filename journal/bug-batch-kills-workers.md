@@ -6,8 +6,8 @@
 
 **Cause.** An attempt that was lost with its worker counted as nothing.
 
-**Fix.** `CrashTracker` stops the job after 20 losses of one batch, or five with no sign of preemption between them: no new record, and no lost worker that ran only other work. Drains and reconnections do not count. The last two attempts run apart from other suspects, so another job is not blamed.
+**Fix.** `CrashTracker` stops the job. Its first form, a limit of five losses in a row or 20 in all, also [stopped healthy jobs](bug-worker-losses-stop-job.md), and was replaced.
 
-**Test.** `WorkerCrashTest`. It replaces `SchedulerTest.neverFailsJobForWorkerDeaths`, which required exactly the redelivery that is the bug.
+**Test.** `WorkerCrashTest`.
 
-**Cost and limits.** A coordinator cannot tell such a batch from a job's last batch whose worker, and no other, is killed five times. That job stops too, and can be resumed. A failover resets the counts.
+**Cost and limits.** A failover resets the counts.

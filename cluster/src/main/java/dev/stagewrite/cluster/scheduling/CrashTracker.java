@@ -1,82 +1,187 @@
 package dev.stagewrite.cluster.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a batch that crashes its workers from workers that are preempted, within one job. Lost
- * attempts are consecutive while the job stages no batch, and every lost worker runs a batch that
- * was lost before.
+ * Tests whether a batch of one job crashes its workers. A count of losses cannot show that, because
+ * preemptions reach any count. So a job with a suspect batch backs off for longer than that batch
+ * ever ran, and then runs only that batch, as a probe. A crash is attributed to the batch if the
+ * worker survived the backoff, and was then lost within a shorter time.
  */
 final class CrashTracker {
-  static final int CONSECUTIVE_LOSS_LIMIT = 5;
-  static final int TOTAL_LOSS_LIMIT = 20;
+  private static final int SUSPECT_LOSS_COUNT = 4;
+  private static final int FAILED_PROBE_LIMIT = 3;
 
-  /** A batch's last attempts before a limit share no worker with another suspect batch. */
-  private static final int ISOLATED_ATTEMPT_COUNT = 2;
+  /** A batch avoids the name of a worker with which it was lost this often. */
+  private static final int AVOIDANCE_LOSS_COUNT = 2;
 
-  private static final int SUSPECT_LOSS_COUNT = 2;
+  private final JobSchedule job;
+  private final Map<Integer, Losses> lossesByIndex = new HashMap<>();
+  private Collection<WorkerSession> workers = List.of();
+  private @Nullable Integer suspectIndex;
+  private int failedProbeCount;
+  private long backoffStartNanos;
 
-  /** The assignment ids of the attempts that were lost with their workers, by batch index. */
-  private final Map<Integer, Set<Long>> lostIds = new HashMap<>();
+  /** Null without a suspect, and during the backoff. */
+  private @Nullable WorkerSession probeWorker;
 
-  private final Set<Long> consecutiveIds = new HashSet<>();
+  /** The attempts of one batch that were lost with their workers. */
+  private static final class Losses {
+    private final Map<Long, String> workerNamesByAssignmentId = new HashMap<>();
+    private long lastLossNanos;
+    private long maximumRunNanos;
 
-  /** Counts an attempt whose worker is gone, and returns whether its batch has reached a limit. */
-  boolean addLoss(Delivery delivery) {
-    int batchIndex = delivery.assignment.batchIndex();
-    lostIds.computeIfAbsent(batchIndex, index -> new HashSet<>()).add(delivery.assignment.id());
-    consecutiveIds.add(delivery.assignment.id());
-    return countRemainingAttempts(batchIndex) <= 0;
+    boolean isAvoided(WorkerSession worker) {
+      return workerNamesByAssignmentId.values().stream().filter(worker.name::equals).count()
+          >= AVOIDANCE_LOSS_COUNT;
+    }
+  }
+
+  CrashTracker(JobSchedule job) {
+    this.job = job;
+  }
+
+  /** Counts an attempt whose worker is gone. Attempts that ran at the same time count once. */
+  void addLoss(Delivery delivery, long nowNanos) {
+    int index = delivery.assignment.batchIndex();
+    Losses losses = lossesByIndex.computeIfAbsent(index, unused -> new Losses());
+    if (countLosses(index) > 0 && delivery.startedAtNanos - losses.lastLossNanos < 0) {
+      return;
+    }
+    long runNanos = nowNanos - delivery.startedAtNanos;
+    if (isSuspect(index)
+        && runNanos < getBackoffNanos()
+        && hasSurvivedBackoff(delivery.worker, delivery.startedAtNanos)) {
+      failedProbeCount++;
+    }
+    losses.workerNamesByAssignmentId.put(delivery.assignment.id(), delivery.worker.name);
+    losses.lastLossNanos = nowNanos;
+    losses.maximumRunNanos = Math.max(losses.maximumRunNanos, runNanos);
+  }
+
+  /** Makes a batch that has just been lost the suspect, if it has enough losses. */
+  void updateSuspect(int batchIndex, long nowNanos) {
+    if (countLosses(batchIndex) >= SUSPECT_LOSS_COUNT) {
+      if (!isSuspect(batchIndex)) {
+        failedProbeCount = 0;
+      }
+      suspectIndex = batchIndex;
+      restartBackoff(nowNanos);
+    }
   }
 
   /** Withdraws the loss of an attempt whose worker has reconnected. */
   void removeLoss(Delivery delivery) {
-    Set<Long> ids = lostIds.get(delivery.assignment.batchIndex());
-    if (ids != null) {
-      ids.remove(delivery.assignment.id());
+    int index = delivery.assignment.batchIndex();
+    Losses losses = lossesByIndex.get(index);
+    if (losses != null
+        && losses.workerNamesByAssignmentId.remove(delivery.assignment.id()) != null
+        && isSuspect(index)) {
+      clearSuspect();
     }
   }
 
   void addSuccess(int batchIndex) {
-    lostIds.remove(batchIndex);
+    lossesByIndex.remove(batchIndex);
+    if (isSuspect(batchIndex)) {
+      clearSuspect();
+    }
   }
 
-  void resetConsecutiveLosses() {
-    consecutiveIds.clear();
+  void restartBackoff(long nowNanos) {
+    backoffStartNanos = nowNanos;
+    probeWorker = null;
+  }
+
+  void resetFailedProbes() {
+    failedProbeCount = 0;
+  }
+
+  /** Lets the job run all its batches again. */
+  void clearSuspect() {
+    suspectIndex = null;
+    probeWorker = null;
+    failedProbeCount = 0;
+  }
+
+  /**
+   * Selects the worker that has been registered longest, which is not one that crashes repeatedly,
+   * once it has survived the backoff. {@code registeredWorkers} is a live view, oldest first.
+   */
+  void updateWorkers(Collection<WorkerSession> registeredWorkers, long nowNanos) {
+    workers = registeredWorkers;
+    if (suspectIndex != null && !job.isMissing(suspectIndex)) {
+      clearSuspect();
+    } else if (suspectIndex != null) {
+      probeWorker =
+          workers.stream()
+              .filter(job::canRepeatOn)
+              .findFirst()
+              .filter(worker -> hasSurvivedBackoff(worker, nowNanos))
+              .filter(worker -> !runsOtherSuspect(worker))
+              .orElse(null);
+    }
+  }
+
+  private boolean runsOtherSuspect(WorkerSession worker) {
+    return worker.deliveries.values().stream()
+        .anyMatch(other -> !job.equals(other.job) && other.isSuspect());
+  }
+
+  /** Returns the suspect batch, if it needs an attempt and the backoff has ended. */
+  OptionalInt findProbe() {
+    return suspectIndex != null && probeWorker != null && job.needsAttempt(suspectIndex)
+        ? OptionalInt.of(suspectIndex)
+        : OptionalInt.empty();
+  }
+
+  /** Returns whether a batch that was assigned before may go to {@code worker}. */
+  boolean canRunOn(int batchIndex, WorkerSession worker) {
+    if (suspectIndex != null && !(isSuspectBlocked() && job.recovery.isLost(batchIndex))) {
+      return isSuspect(batchIndex) && worker.equals(probeWorker) && !runsOtherSuspect(worker);
+    }
+    Losses losses = lossesByIndex.get(batchIndex);
+    return losses == null
+        || !losses.isAvoided(worker)
+        || workers.stream().filter(job::canRepeatOn).allMatch(losses::isAvoided);
+  }
+
+  boolean hasSuspect() {
+    return suspectIndex != null;
+  }
+
+  boolean isSuspect(int batchIndex) {
+    return suspectIndex != null && suspectIndex == batchIndex;
+  }
+
+  /** Returns whether the suspect waits for lost exchange data, whose recomputation may then run. */
+  boolean isSuspectBlocked() {
+    return suspectIndex != null && job.recovery.isBlocked(suspectIndex);
+  }
+
+  boolean hasReachedLimit() {
+    return failedProbeCount >= FAILED_PROBE_LIMIT;
   }
 
   int countLosses(int batchIndex) {
-    return lostIds.getOrDefault(batchIndex, Set.of()).size();
+    Losses losses = lossesByIndex.get(batchIndex);
+    return losses == null ? 0 : losses.workerNamesByAssignmentId.size();
   }
 
-  /** Returns whether a loss of {@code worker} could be attributed, if it also ran this batch. */
-  boolean canRunOn(int batchIndex, WorkerSession worker) {
-    if (countLosses(batchIndex) < SUSPECT_LOSS_COUNT) {
-      return true;
-    }
-    for (Delivery other : worker.deliveries.values()) {
-      int otherIndex = other.assignment.batchIndex();
-      if (other.job != null
-          && other.isNeeded()
-          && other.job.crashes.countLosses(otherIndex) >= SUSPECT_LOSS_COUNT
-          && (isIsolated(batchIndex) || other.job.crashes.isIsolated(otherIndex))) {
-        return false;
-      }
-    }
-    return true;
+  /** Twice the suspect's longest attempt, and once more for each failed probe. */
+  long getBackoffNanos() {
+    return requireNonNull(lossesByIndex.get(suspectIndex)).maximumRunNanos * (2 + failedProbeCount);
   }
 
-  private boolean isIsolated(int batchIndex) {
-    return countRemainingAttempts(batchIndex) <= ISOLATED_ATTEMPT_COUNT;
-  }
-
-  private long countRemainingAttempts(int batchIndex) {
-    Set<Long> ids = lostIds.getOrDefault(batchIndex, Set.of());
-    return Math.min(
-        TOTAL_LOSS_LIMIT - ids.size(),
-        CONSECUTIVE_LOSS_LIMIT - ids.stream().filter(consecutiveIds::contains).count());
+  private boolean hasSurvivedBackoff(WorkerSession worker, long nowNanos) {
+    return Math.min(nowNanos - backoffStartNanos, nowNanos - worker.registeredAtNanos)
+        >= getBackoffNanos();
   }
 }

@@ -56,6 +56,11 @@ final class Delivery {
     return requireNonNull(job).getStage(assignment.batchIndex());
   }
 
+  /** Returns whether its batch is suspected of crashing workers. */
+  boolean isSuspect() {
+    return job != null && job.crashes.isSuspect(assignment.batchIndex());
+  }
+
   /** Returns whether its job expects a record from it. */
   boolean isNeeded() {
     return job != null

@@ -40,7 +40,7 @@ public final class JobSchedule {
   final int priority;
   final JobListener listener;
   final FailureTracker failures = new FailureTracker();
-  final CrashTracker crashes = new CrashTracker();
+  final CrashTracker crashes = new CrashTracker(this);
   final JobRecovery recovery = new JobRecovery(this);
   final JobStatistics statistics = new JobStatistics();
   final RecordDistributor records = new RecordDistributor();
@@ -93,12 +93,9 @@ public final class JobSchedule {
     return newRecordCount.get();
   }
 
-  /**
-   * Counts a batch's first record. Earlier losses of workers have not stopped the job's progress.
-   */
+  /** Counts a batch's first record. */
   void countNewRecord() {
     newRecordCount.incrementAndGet();
-    crashes.resetConsecutiveLosses();
   }
 
   void openStage(OpenedStage opened, long nowNanos) {
@@ -165,6 +162,12 @@ public final class JobSchedule {
     Assignment recomputation = pollRecovery(worker, nowNanos);
     if (recomputation != null || !canAssignTo(worker, nowNanos)) {
       return recomputation;
+    }
+    if (crashes.hasSuspect()) {
+      OptionalInt probe = crashes.findProbe();
+      return probe.isPresent() && crashes.canRunOn(probe.getAsInt(), worker)
+          ? createRepeatedAssignment(probe.getAsInt(), ReplayCause.REDELIVERY)
+          : null;
     }
     for (Iterator<Integer> queued = retryQueue.iterator();
         queued.hasNext() && !failures.isAvoided(worker); ) {
@@ -245,6 +248,12 @@ public final class JobSchedule {
   int countAssignable() {
     if (isCommitterBehind()) {
       return 0;
+    }
+    if (crashes.isSuspectBlocked()) {
+      return recovery.countQueued();
+    }
+    if (crashes.hasSuspect()) {
+      return crashes.findProbe().isPresent() ? 1 : 0;
     }
     int count = retryQueue.size() + injectedQueue.size() + recovery.countQueued();
     for (StageSchedule stage : runnableStages) {

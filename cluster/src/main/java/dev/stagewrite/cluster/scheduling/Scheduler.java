@@ -1,7 +1,5 @@
 package dev.stagewrite.cluster.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.ReplayCause;
@@ -11,12 +9,10 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.query.exchange.StageCopies;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +45,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final ReportHandler reportHandler;
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
+  private final CrashMonitor crashMonitor;
   private final Speculator speculator;
   private final Preemptor preemptor;
   private final Map<WorkerVersions, WorkerVersions> internedVersions = new HashMap<>();
@@ -67,6 +64,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
     this.dispatcher = new Dispatcher(epoch, counters);
     this.lossMonitor = new LossMonitor(dispatcher);
+    this.crashMonitor = new CrashMonitor(dispatcher);
     this.reportHandler = new ReportHandler(dispatcher, lossMonitor, counters, zombieListener);
     this.speculator = new Speculator(dispatcher, counters);
     this.preemptor = new Preemptor(dispatcher, counters);
@@ -266,7 +264,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
   private void dispatchAll() {
     dispatcher.jobs.forEach(job -> job.failures.updateHealth(dispatcher.workers));
-    dispatcher.fillAllWorkers(nanoClock.getAsLong());
+    long nowNanos = nanoClock.getAsLong();
+    dispatcher.jobs.forEach(job -> job.crashes.updateWorkers(dispatcher.workers, nowNanos));
+    dispatcher.fillAllWorkers(nowNanos);
     dispatcher.sendDirectives();
   }
 
@@ -279,7 +279,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             registration.slotCount(),
             internedVersions.computeIfAbsent(registration.versions(), versions -> versions),
             registration.instanceId(),
-            sender);
+            sender,
+            nowNanos);
     for (Assignment assignment : registration.uploading()) {
       Delivery delivery = new Delivery(assignment, worker, 1, nowNanos);
       delivery.hasStarted = true;
@@ -291,6 +292,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.addWorker(worker);
     lossMonitor.addWorker(worker);
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
+    dispatcher.jobs.forEach(job -> job.crashes.updateWorkers(dispatcher.workers, nowNanos));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
     return worker;
   }
@@ -312,41 +314,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
   }
 
-  /** Counts the loss of a worker against the batches that it was running. */
-  private void countCrash(WorkerSession worker) {
-    List<Delivery> started =
-        worker.deliveries.values().stream()
-            .filter(delivery -> delivery.hasStarted && delivery.isNeeded())
-            .toList();
-    if (started.stream()
-        .noneMatch(
-            delivery ->
-                requireNonNull(delivery.job).crashes.countLosses(delivery.assignment.batchIndex())
-                    > 0)) {
-      dispatcher.jobs.forEach(job -> job.crashes.resetConsecutiveLosses());
-    }
-    for (Delivery delivery : started) {
-      JobSchedule job = requireNonNull(delivery.job);
-      int batchIndex = delivery.assignment.batchIndex();
-      if (job.crashes.addLoss(delivery)) {
-        job.listener.failJob(
-            new Failure(
-                ErrorCode.FAILURE,
-                String.format(
-                    Locale.ROOT,
-                    "Job '%s' stopped, because %d attempts of batch %d were lost with their workers, the last with worker %s. Check the workers' logs and memory limits; 'stagewrite run' with this --job-id resumes the job",
-                    job.plan.job().jobId(),
-                    job.crashes.countLosses(batchIndex),
-                    batchIndex,
-                    worker.name)));
-        job.isStopping = true;
-      }
-    }
-  }
-
   private void removeWorker(WorkerSession worker) {
     if (!worker.isDraining) {
-      countCrash(worker);
+      crashMonitor.addWorkerLoss(worker, nanoClock.getAsLong());
     }
     if (!worker.isDraining && !worker.isUnresponsive) {
       if (!worker.deliveries.isEmpty()) {

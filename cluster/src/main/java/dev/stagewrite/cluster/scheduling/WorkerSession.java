@@ -30,6 +30,7 @@ final class WorkerSession {
   final String name;
   final int slotCount;
   final WorkerVersions versions;
+  final long registeredAtNanos;
 
   /** Null if the worker neither serves nor reads exchange data on workers. */
   final @Nullable String instanceId;
@@ -69,7 +70,9 @@ final class WorkerSession {
       int slotCount,
       WorkerVersions versions,
       @Nullable String instanceId,
-      Consumer<CoordinatorMessage> sender) {
+      Consumer<CoordinatorMessage> sender,
+      long registeredAtNanos) {
+    this.registeredAtNanos = registeredAtNanos;
     this.instanceId = instanceId;
     this.versions = versions;
     this.name = name;

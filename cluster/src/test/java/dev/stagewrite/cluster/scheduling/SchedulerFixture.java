@@ -49,6 +49,10 @@ abstract class SchedulerFixture {
     }
 
     FakeWorker(int slotCount, WorkerVersions versions, Assignment... adopted) {
+      this("worker-" + workers.size(), slotCount, versions, adopted);
+    }
+
+    FakeWorker(String name, int slotCount, WorkerVersions versions, Assignment... adopted) {
       held.addAll(List.of(adopted));
       connection =
           scheduler.acceptConnection(
@@ -66,12 +70,7 @@ abstract class SchedulerFixture {
           new WorkerMessage(
               EPOCH,
               new WorkerMessage.Registration(
-                  "worker-" + workers.size(),
-                  slotCount,
-                  List.of(adopted),
-                  List.of(),
-                  versions,
-                  instanceId),
+                  name, slotCount, List.of(adopted), List.of(), versions, instanceId),
               List.of(),
               List.of(),
               List.of(),

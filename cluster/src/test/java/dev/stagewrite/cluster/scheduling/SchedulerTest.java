@@ -279,6 +279,17 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   @Test
+  void neverFailsJobForWorkerDeaths() {
+    addJob(1);
+    for (int deathCount = 0; deathCount < 10; deathCount++) {
+      FakeWorker worker = new FakeWorker(1);
+      assertThat(worker.getIndexes()).containsExactly(0);
+      worker.connection.closeConnection();
+    }
+    assertThat(jobFailures).isEmpty();
+  }
+
+  @Test
   void failsJobWhenOneBatchKeepsFailingButNotForStoreOutage() {
     FakeWorker worker = new FakeWorker(1);
     addJob(1);

@@ -2,53 +2,251 @@ package dev.stagewrite.cluster.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.messages.Assignment;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch that crashes its workers stops its job. Preempted workers stop none. */
 class WorkerCrashTest extends SchedulerFixture {
-  @Test
-  void stopsOnlyTheJobWhoseBatchCrashesEveryWorker() {
-    addJob("harmless", 1, 0, InjectedFaults.NONE);
-    addJob("fatal", 1, 0, InjectedFaults.NONE);
-    for (int crashCount = 0; crashCount < CrashTracker.CONSECUTIVE_LOSS_LIMIT; crashCount++) {
-      assertThat(jobFailures).isEmpty();
-      FakeWorker worker = new FakeWorker(2);
-      if (worker.held.stream()
-          .noneMatch(assignment -> assignment.plan().equals(createPlanKey("fatal")))) {
-        worker.stageOldest(1);
-      }
-      worker.connection.closeConnection();
-    }
+  private static final int STEP_MILLIS = 200;
+  private static final int CRASH_STEP_COUNT = 3;
+  private static final int LONG_STEP_COUNT = 50;
 
-    assertThat(jobFailures).hasSize(1);
-    assertThat(jobFailures.get(0).message()).contains("'fatal'", "5 attempts of batch 0");
+  private final List<FakeWorker> pool = new ArrayList<>();
+  private final Map<String, JobSchedule> jobsById = new HashMap<>();
+  private final Map<Long, Integer> stepCountsByAssignmentId = new HashMap<>();
+  private Predicate<Assignment> isFatal = assignment -> false;
+  private int slotCount = 1;
+  private int batchStepCount = LONG_STEP_COUNT;
+  private boolean hasStableNames = true;
+  private int crashCount;
+
+  private void startPool(int workerCount) {
+    IntStream.range(0, workerCount).forEach(index -> pool.add(startWorker(index)));
+  }
+
+  private FakeWorker startWorker(int index) {
+    return hasStableNames
+        ? new FakeWorker("host-" + index, slotCount, VERSIONS)
+        : new FakeWorker(slotCount);
+  }
+
+  private void killWorkers(int... indexes) {
+    for (int index : indexes) {
+      pool.get(index).connection.closeConnection();
+      pool.get(index).isSilent = true;
+      scheduler.runTick();
+    }
+    for (int index : indexes) {
+      pool.set(index, startWorker(index));
+    }
+  }
+
+  private void submitJob(String jobId, int batchCount, int priority) {
+    jobsById.put(jobId, addJob(jobId, batchCount, priority, InjectedFaults.NONE));
+  }
+
+  private static boolean belongsTo(Assignment assignment, String jobIdPrefix) {
+    return assignment.plan().job().jobId().startsWith(jobIdPrefix);
+  }
+
+  /** Runs the attempts in the slots of the pool, and calls {@code faults} after each step. */
+  private void runSteps(int stepCount, IntConsumer faults) {
+    for (int step = 1; step <= stepCount; step++) {
+      advanceClock(STEP_MILLIS);
+      IntStream.range(0, pool.size()).forEach(this::runAttempts);
+      faults.accept(step);
+      jobsById.forEach(
+          (jobId, job) -> {
+            if (jobFailures.stream().anyMatch(failure -> failure.message().contains(jobId))) {
+              scheduler.removeJob(job, false);
+            }
+          });
+    }
+  }
+
+  private void runAttempts(int workerIndex) {
+    FakeWorker worker = pool.get(workerIndex);
+    for (Assignment assignment : worker.held.stream().limit(slotCount).toList()) {
+      int stepCount = stepCountsByAssignmentId.merge(assignment.id(), 1, Integer::sum);
+      if (isFatal.test(assignment)) {
+        if (stepCount >= CRASH_STEP_COUNT) {
+          crashCount++;
+          killWorkers(workerIndex);
+          return;
+        }
+      } else if (stepCount >= batchStepCount && worker.held.remove(assignment)) {
+        worker.held.add(0, assignment);
+        worker.stageOldest((long) batchStepCount * STEP_MILLIS);
+      }
+    }
+  }
+
+  private void assertCompletion(int batchCount) {
+    runSteps(20 * LONG_STEP_COUNT, step -> {});
+    assertThat(jobFailures).isEmpty();
+    assertThat(collectedIndexes).hasSize(batchCount);
+  }
+
+  private void assertFailureOfBatchZero() {
+    assertThat(jobFailures)
+        .singleElement()
+        .extracting(Failure::message)
+        .asString()
+        .contains("'fatal'", "attempts of batch 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "5,false"})
+  void stopsOnlyTheJobWhoseBatchCrashesEveryWorker(int workerCount, boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    slotCount = 2;
+    isFatal = assignment -> belongsTo(assignment, "fatal");
+    submitJob("harmless", 1, 0);
+    submitJob("fatal", 1, 0);
+    startPool(workerCount);
+    runSteps(400, step -> {});
+
+    assertFailureOfBatchZero();
+    assertThat(crashCount).isEqualTo(7);
+    assertThat(collectedIndexes).containsExactly(0);
   }
 
   @Test
   void stopsCrashingBatchWhileOtherBatchesAreStaged() {
-    addJob(1000);
-    for (int crashCount = 0; crashCount < CrashTracker.TOTAL_LOSS_LIMIT; crashCount++) {
-      assertThat(jobFailures).isEmpty();
-      FakeWorker worker = new FakeWorker(2);
-      do {
-        if (worker.getIndexes().get(0) == 0) {
-          Collections.swap(worker.held, 0, 1);
-        }
-        worker.stageOldest(1000);
-      } while (worker.getIndexes().get(0) != 0);
-      worker.connection.closeConnection();
+    slotCount = 2;
+    batchStepCount = 1;
+    isFatal = assignment -> assignment.batchIndex() == 0;
+    submitJob("fatal", 1000, 0);
+    startPool(2);
+    runSteps(400, step -> {});
+
+    assertFailureOfBatchZero();
+    assertThat(crashCount).isEqualTo(7);
+    assertThat(collectedIndexes).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void stopsEveryJobWhoseBatchesAllCrashWorkers(int workerCount) {
+    slotCount = 2;
+    isFatal = assignment -> true;
+    List.of("fatal-a", "fatal-b", "fatal-c").forEach(jobId -> submitJob(jobId, 100, 0));
+    startPool(workerCount);
+    runSteps(1000, step -> {});
+
+    assertThat(jobFailures).hasSize(3);
+  }
+
+  @Test
+  void stopsCrashingBatchBesideCrashLoopingWorker() {
+    isFatal = assignment -> true;
+    submitJob("fatal", 1, 0);
+    startPool(4);
+    runSteps(400, step -> killWorkers(3));
+
+    assertFailureOfBatchZero();
+  }
+
+  @Test
+  void leavesSlotsToOtherJobsDuringBackoff() {
+    batchStepCount = 1;
+    isFatal = assignment -> belongsTo(assignment, "fatal");
+    submitJob("fatal", 100, 1);
+    submitJob("harmless", 2, 0);
+    startPool(1);
+    for (int step = 0; step < 400 && jobFailures.isEmpty(); step++) {
+      runSteps(1, unused -> {});
     }
 
     assertThat(jobFailures).hasSize(1);
-    assertThat(jobFailures.get(0).message()).contains("20 attempts of batch 0");
+    assertThat(collectedIndexes).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,1", "3,12"})
+  void survivesPreemptionsOfWholePool(int workerCount, int batchCount) {
+    slotCount = 2;
+    submitJob("healthy", batchCount, 0);
+    startPool(workerCount);
+    Random random = new Random(1);
+    for (int count = 0; count < 100; count++) {
+      runSteps(workerCount == 1 ? 5 : 1 + random.nextInt(20), step -> {});
+      List<Integer> order = new ArrayList<>(IntStream.range(0, workerCount).boxed().toList());
+      Collections.shuffle(order, random);
+      killWorkers(order.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    assertCompletion(batchCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1", "3,1", "3,12"})
+  void survivesKillsOfOneWorkerAfterAnother(int workerCount, int jobCount) {
+    IntStream.range(0, jobCount).forEach(index -> submitJob("healthy-" + index, 1, 0));
+    startPool(workerCount);
+    for (int count = 0; count < 100; count++) {
+      runSteps(5, step -> {});
+      killWorkers(count % workerCount);
+    }
+
+    assertCompletion(jobCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "2,false"})
+  void survivesRandomKills(int workerCount, boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    batchStepCount = 4 * LONG_STEP_COUNT;
+    submitJob("healthy", 1, 0);
+    startPool(workerCount);
+    Random random = new Random(1);
+    runSteps(
+        1000,
+        step -> {
+          if (random.nextInt(4) == 0) {
+            killWorkers(random.nextInt(workerCount));
+          }
+        });
+
+    assertCompletion(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void finishesBesideWorkerThatCrashesWithEveryBatch(boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    submitJob("healthy", 4, 0);
+    startPool(2);
+    runSteps(
+        6 * LONG_STEP_COUNT,
+        step -> {
+          if (!pool.get(1).held.isEmpty()) {
+            killWorkers(1);
+          }
+        });
+
+    assertThat(jobFailures).isEmpty();
+    assertThat(collectedIndexes).hasSize(4);
   }
 
   @Test
   void continuesWhileIdleWorkersAreLostToo() {
     addJob(1);
-    for (int lossCount = 1; lossCount < CrashTracker.TOTAL_LOSS_LIMIT; lossCount++) {
+    for (int lossCount = 1; lossCount < 100; lossCount++) {
       FakeWorker busy = new FakeWorker(1);
       new FakeWorker(1).connection.closeConnection();
       busy.connection.closeConnection();
@@ -63,7 +261,8 @@ class WorkerCrashTest extends SchedulerFixture {
   void reconnectionIsNoCrash() {
     addJob(1);
     FakeWorker worker = new FakeWorker(1);
-    for (int count = 0; count < 2 * CrashTracker.TOTAL_LOSS_LIMIT; count++) {
+    for (int count = 0; count < 40; count++) {
+      advanceClock(STEP_MILLIS);
       worker.connection.closeConnection();
       worker = new FakeWorker(1, worker.held.get(0));
     }
