@@ -33,11 +33,41 @@ with DAG("crashing", default_args={"retries": 1, "retry_delay": 0}):
                          table="{{ var.value.warehouse }}/" + mode)
 """
 
+# The JSON file beside it stands for edits of the DAG.
+EDITED_DAG = """
+import json, pathlib
+from airflow.sdk import DAG, task
+from stagewrite.airflow import StagewriteOperator
+
+settings = json.loads(pathlib.Path(__file__).with_suffix(".json").read_text())
+with DAG("edited"):
+    @task
+    def list_items():
+        return [{"item": item} for item in settings["items"]]
+
+    table = "{{ var.value.warehouse }}/"
+    common = {"conn_id": "stagewrite", "mode": "append"}
+    StagewriteOperator(task_id=settings["name"], table=table + "single", sql="SELECT 1 AS id", **common)
+    StagewriteOperator(task_id="overwrite", table=table + "overwritten", sql="SELECT 1 AS id", conn_id="stagewrite")
+    StagewriteOperator.partial(
+        task_id="mapped", table=table + "mapped", sql=settings["sql"], **common
+    ).expand(parameters=list_items())
+    StagewriteOperator.partial(
+        task_id="indexed", table=table + "indexed", sql="SELECT {{ params.id }} AS id", **common
+    ).expand(params=[{"id": 1}, {"id": 2}])
+"""
+INITIAL_SETTINGS = {
+    "name": "load",
+    "items": ["b"],
+    "sql": "SELECT $item AS item, '{{ ds }}' AS day",
+}
+
 
 class Airflow:
     """A client of Airflow's REST API."""
 
-    def __init__(self, url, home_directory):
+    def __init__(self, url, home_directory, variables):
+        self.variables = variables
         self.url = url
         self.home_directory = home_directory
         retries = urllib3.Retry(total=240, backoff_factor=0.5, backoff_max=0.5)
@@ -55,7 +85,7 @@ class Airflow:
             timeout=60,
         )
         assert response.status < 300, response.data
-        return response.json()
+        return response.json() if response.data else None
 
 
 class DagRun:
@@ -91,8 +121,8 @@ class DagRun:
             for task in response["task_instances"]
         }
 
-    def clear_tasks(self):
-        self.airflow.call_api("POST", f"{self.path}/clear", dry_run=False)
+    def clear_tasks(self, **options):
+        self.airflow.call_api("POST", f"{self.path}/clear", dry_run=False, **options)
 
     def get_result(self, task_id):
         path = f"{self.path}/taskInstances/{task_id}/xcomEntries/return_value"
@@ -128,6 +158,8 @@ def airflow(cluster, tmp_path_factory):
     home_directory = tmp_path_factory.mktemp("airflow")
     shutil.copytree(PROJECT_DIRECTORY / "examples/airflow", home_directory / "dags")
     (home_directory / "dags/crashing.py").write_text(CRASHING_DAG)
+    (home_directory / "dags/edited.py").write_text(EDITED_DAG)
+    (home_directory / "dags/edited.json").write_text(json.dumps(INITIAL_SETTINGS))
     (home_directory / "dags/rows.sql").write_text("SELECT '{{ ds }}' AS day")
     with socket.create_server(("127.0.0.1", 0)) as reserved_socket:
         port = reserved_socket.getsockname()[1]
@@ -159,7 +191,7 @@ def airflow(cluster, tmp_path_factory):
         ):
             log_file = home_directory / f"{arguments[0]}.log"
             stack.enter_context(run_component(arguments, variables, log_file))
-        yield Airflow(url, home_directory)
+        yield Airflow(url, home_directory, variables)
 
 
 def write_shipments(warehouse_directory, day, rows):
@@ -231,3 +263,28 @@ def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path)
         assert run.get_result(mode)["is_already_committed"]
         assert len(client.get_history(f"file://{tmp_path}/{mode}")) == 1
         assert cluster.read_rows(tmp_path / mode) == [["2025-01-09"]]
+
+
+def test_clear_after_edits_and_recreated_run(airflow, cluster, client, tmp_path):
+    run = DagRun(airflow, "edited", "2025-01-11", tmp_path)
+    assert {state for state, _ in run.await_tasks().values()} == {"success"}
+    settings = {
+        "name": "renamed",
+        "items": ["a", "b"],
+        "sql": "SELECT upper($item) AS item, '{{ ds }}' AS day",
+    }
+    (airflow.home_directory / "dags/edited.json").write_text(json.dumps(settings))
+    run_program("airflow", "dags", "reserialize", variables=airflow.variables)
+
+    run.clear_tasks(run_on_latest_version=True)
+
+    assert run.await_tasks()["renamed"] == ("success", 1)
+    assert cluster.read_rows(tmp_path / "single") == [[1]]
+    assert cluster.read_rows(tmp_path / "mapped") == [["b", "2025-01-11"]]
+    assert "would count twice" in run.read_log("mapped/map_index=1", 1)
+    assert cluster.read_rows(tmp_path / "indexed") == [[1], [2]]
+    assert len(client.get_history(f"file://{tmp_path}/overwritten")) == 2
+
+    airflow.call_api("DELETE", run.path)
+    DagRun(airflow, "edited", "2025-01-11", tmp_path).await_tasks()
+    assert len(client.get_history(f"file://{tmp_path}/overwritten")) == 3

@@ -193,3 +193,48 @@ def test_follows_job_across_failover(cluster, client, table):
     finally:
         cluster.start_nodes()
     assert cluster.read_rows(table) == [[1]]
+
+
+@pytest.mark.parametrize(
+    "visible_phase",
+    [
+        "RUNNING",
+        pytest.param(
+            "PLANNING",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="It equals a submission that a failover lost during planning",
+            ),
+        ),
+    ],
+)
+def test_does_not_resend_job_of_dropped_table(
+    cluster, client, table, monkeypatch, visible_phase
+):
+    other_client = cluster.create_client()
+    other_client.run_job(Query(table=table, sql="SELECT 1 AS id"), "base")
+    call_job_operation = client._call_job_operation
+    with cluster.pause_worker(), monkeypatch.context() as patch:
+        # The phase in the response to submit depends on the duration of planning.
+        patch.setattr(
+            client,
+            "_call_job_operation",
+            lambda *arguments: call_job_operation(*arguments).model_copy(
+                update={"phase": visible_phase}
+            ),
+        )
+        client.submit_job(Query(table=table, sql="SELECT 2 AS id"), "job")
+        wait_until(lambda: other_client.get_progress(table, "job").phase == "RUNNING")
+        other_client.abort_job(table, "job")
+    cluster.run_command("drop", "--table", table, "--yes")
+    nodes = cluster.control_nodes("status")
+    (active_pid,) = (
+        node["pid"] for node in nodes if node["health"].get("role") == "active"
+    )
+    os.kill(active_pid, signal.SIGKILL)
+    try:
+        assert client.get_progress(table, "job").phase == "NOT_RUNNING"
+    finally:
+        cluster.start_nodes()
+    assert client.get_history(table) == []

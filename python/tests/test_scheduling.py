@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
@@ -236,16 +237,194 @@ def test_only_retry_commits_job_of_killed_try(client, table, publish_query, mode
     assert list_row_counts(client, table) == [1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A renamed task has new job ids"
-)
-def test_clear_of_renamed_task_appends_nothing(client, table):
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def rename_task(attempt):
+    task_key = ("nightly", "renamed", TASK_KEY[2])
+    return replace(attempt, task_key=task_key, removed_task_keys=[TASK_KEY])
+
+
+@pytest.mark.parametrize("map_index", [None, 1])
+def test_clear_of_renamed_task_appends_nothing(client, table, map_index):
+    query = create_query(table, "append", 1)
+    attempt = replace(INITIAL, map_index=map_index)
+    publish_once(client, query, attempt)
+    progress = publish_once(client, query, rename_task(attempt))
+    assert list_row_counts(client, table) == [1]
+    assert progress.is_already_committed
+
+
+def test_refuses_shifted_map_index_of_renamed_task(client, table):
+    query = create_query(table, "append", 1)
+    publish_once(client, query, replace(INITIAL, map_index=0))
+    with pytest.raises(stagewrite.InvalidInputError, match="map_index=0"):
+        publish_once(client, query, rename_task(replace(INITIAL, map_index=1)))
+    assert list_row_counts(client, table) == [1]
+
+
+def test_renamed_task_does_not_repeat_query_of_own_table(cluster, client, tmp_path):
+    table = f"file://{tmp_path}/balances"
+    client.run_job(Query(table=table, sql="SELECT 100 AS balance"), "base")
+    query = Query(
+        table=table,
+        sql="SELECT balance + 10 AS balance FROM own",
+        inputs={"own": f"file://{tmp_path}//balances"},
+    )
+    for attempt in (INITIAL, rename_task(INITIAL)):
+        publish_task(client, query, attempt, None)
+    assert cluster.read_rows(table) == [[110]]
+
+
+def test_appends_other_query_than_that_of_removed_task(client, table):
+    publish_once(client, create_query(table, "append", 1), INITIAL)
+    publish_once(client, create_query(table, "append", 2), rename_task(INITIAL))
+    assert list_row_counts(client, table) == [1, 3]
+
+
+@expect_failure("The requests equal those of a second DAG with the same query")
+def test_run_of_renamed_dag_appends_nothing(client, table):
     query = create_query(table, "append", 1)
     publish_once(client, query, INITIAL)
-    publish_once(
-        client, query, replace(CLEARED, task_key=("nightly", "renamed", TASK_KEY[2]))
-    )
+    publish_once(client, query, replace(INITIAL, task_key=("renamed", *TASK_KEY[1:])))
     assert list_row_counts(client, table) == [1]
+
+
+@pytest.mark.parametrize(
+    "is_first_try",
+    [
+        True,
+        pytest.param(False, marks=expect_failure("It equals a deleted run's retry")),
+    ],
+)
+def test_recreated_run_overwrites_again(client, table, is_first_try):
+    query = create_query(table, "overwrite", 1)
+    publish_task(client, query, replace(INITIAL, is_first_try=True), None)
+    client.run_job(create_query(table, "overwrite", 2), "other")
+
+    publish_task(client, query, replace(INITIAL, is_first_try=is_first_try), None)
+
+    assert publish_task(client, query, INITIAL, None).is_already_committed
+    assert list_row_counts(client, table) == [1, 2, 1]
+
+
+@pytest.mark.parametrize("should_republish", [None, True])
+def test_recreated_run_does_not_append_again(client, table, should_republish):
+    attempt = replace(INITIAL, is_first_try=True)
+    for _ in range(2):
+        publish_task(
+            client, create_query(table, "append", 1), attempt, should_republish
+        )
+    assert list_row_counts(client, table) == [1]
+
+
+@pytest.mark.parametrize(
+    ("changes", "has_common_sql"),
+    [
+        ({"sql": "SELECT $item || '!' AS item"}, True),
+        (
+            {"sql": "SELECT $item || $a AS item", "parameters": {"item": "b", "a": ""}},
+            True,
+        ),
+        ({"checks": ["FROM t WHERE item IS NULL"]}, False),
+        pytest.param(
+            {"sql": "SELECT $item || '!' AS item"},
+            False,
+            marks=expect_failure(
+                "SQL that can depend on the index may be another item"
+            ),
+        ),
+    ],
+)
+def test_refuses_shifted_item_of_changed_query(client, table, changes, has_common_sql):
+    attempt = replace(INITIAL, map_index=0, has_common_sql=has_common_sql)
+    query = Query(
+        table=table, mode="append", sql="SELECT $item AS item", parameters={"item": "b"}
+    )
+    publish_once(client, query, attempt)
+    changed_query = query.model_copy(update=changes)
+    with suppress(stagewrite.InvalidInputError):
+        publish_once(client, changed_query, replace(attempt, map_index=1))
+    assert list_row_counts(client, table) == [1]
+
+    parameters = {**changed_query.parameters, "item": "c"}
+    new_item = changed_query.model_copy(update={"parameters": parameters})
+    publish_once(client, new_item, replace(attempt, map_index=2))
+    assert list_row_counts(client, table) == [1, 2]
+
+
+def test_appends_other_input_with_changed_sql(client, table, tmp_path):
+    attempt = replace(INITIAL, map_index=0, has_common_sql=True)
+    publish_once(
+        client, create_csv_query(table, "append", tmp_path / "a.csv", 1), attempt
+    )
+    query = create_csv_query(table, "append", tmp_path / "b.csv", 2)
+    changed_query = query.model_copy(update={"sql": "FROM r"})
+    publish_once(client, changed_query, replace(attempt, map_index=1))
+    assert list_row_counts(client, table) == [1, 2]
+
+
+class TaskTimeoutError(BaseException):
+    """Like Airflow's timeout, which a signal handler raises."""
+
+
+@pytest.mark.parametrize(("publish_query", "mode"), STRATEGIES)
+@pytest.mark.parametrize("error_type", [InterruptedError, TaskTimeoutError])
+def test_kill_during_checks_publishes_nothing(
+    client, table, monkeypatch, publish_query, mode, error_type
+):
+    slow_check = "SELECT 1 FROM t, range(300000000) r(id) WHERE hash(id) = t.range + 1"
+    query = Query(table=table, mode=mode, sql="FROM range(1)", checks=[slow_check])
+    attempt = replace(INITIAL, kill_event=threading.Event())
+    send_submission = client._send_submission
+
+    def kill_after_commit_request(submission):
+        progress = send_submission(submission)
+        if submission.body["shouldCommit"]:
+            if error_type is TaskTimeoutError:
+                raise TaskTimeoutError
+            attempt.kill_event.set()
+        return progress
+
+    with monkeypatch.context() as patch, suppress(error_type):
+        patch.setattr(client, "_send_submission", kill_after_commit_request)
+        publish_query(client, query, attempt)
+    for job_id in client.list_job_ids(table):
+        with suppress(stagewrite.JobAbortedError):
+            client.follow_job(table, job_id)
+    assert list_row_counts(client, table) == []
+
+    publish_query(client, query, INITIAL)
+    assert list_row_counts(client, table) == [1]
+
+
+@expect_failure("The cluster cannot tell a dead client from a disconnected one")
+def test_job_of_process_that_died_during_commit_publishes_nothing(client, table):
+    query = create_query(table, "append", 1)
+    client.run_job(query, "job", should_commit=False)
+    # The last request of a task that receives SIGKILL during its job's checks.
+    client.submit_job(query, "job")
+    client.follow_job(table, "job")
+    assert list_row_counts(client, table) == []
+
+
+@pytest.mark.parametrize(("publish_query", "mode"), STRATEGIES)
+def test_publishes_input_that_was_replaced_after_staging(
+    cluster, client, table, tmp_path, monkeypatch, publish_query, mode
+):
+    file = tmp_path / "rates.csv"
+    run_job = client.run_job
+
+    def replace_input_after_staging(*arguments, **options):
+        progress = run_job(*arguments, **options)
+        if progress.phase == "STAGED":
+            file.write_text("charge\n200\n")
+        return progress
+
+    monkeypatch.setattr(client, "run_job", replace_input_after_staging)
+    publish_query(client, create_csv_query(table, mode, file, 10), INITIAL)
+    assert cluster.read_rows(table) == [[200]]
 
 
 def test_aborts_open_job_of_shifted_map_index(client, table):

@@ -1,16 +1,23 @@
 """The operator for Apache Airflow 3."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
 from airflow.sdk import BaseHook, BaseOperator, Context
+from jinja2 import meta, nodes
 from pydantic import ValidationError
 
 from stagewrite import scheduling
 from stagewrite.client import Client
 from stagewrite.errors import StagewriteError
 from stagewrite.query import Query, WriteMode
+
+# The template variables whose values are the same for every map index of a run.
+_RUN_VARIABLE = re.compile(
+    r"(ds|ts|data_interval)(_\w+)?|logical_date|run_id|dag_run|var|macros"
+)
 
 
 class StagewriteOperator(BaseOperator):
@@ -104,12 +111,12 @@ class StagewriteOperator(BaseOperator):
         }
 
     def on_kill(self) -> None:
-        """Leave the job staging, so that a retry loses none of its work."""
+        """Leave a staging job to a retry, and make `execute` abort a committing one."""
         if self._attempt is not None:
             self._attempt.kill_event.set()
         self.log.warning(
-            "The job continues on the cluster. Unless its commit was already requested, "
-            "only a retry publishes it. "
+            "The job continues on the cluster, and only a retry publishes it. "
+            "If its commit was already requested, it is aborted unless it has committed. "
             "To end it, run 'stagewrite job abort' with the table and job id above"
         )
 
@@ -148,4 +155,44 @@ class StagewriteOperator(BaseOperator):
             generation=instance.max_tries,
             is_first_after_clear=0 < cleared_try_number == instance.try_number - 1,
             map_index=instance.map_index if is_mapped else None,
+            is_first_try=instance.try_number == 1,
+            has_common_sql=is_mapped and self._has_common_sql(context),
+            removed_task_keys=[
+                [instance.dag_id, task_id, instance.run_id]
+                for task_id in self._list_removed_task_ids(context)
+            ],
         )
+
+    def _has_common_sql(self, context: Context) -> bool:
+        """Return True only if the DAG shows that `sql` is the same for every index."""
+        definition = self.dag.task_dict.get(self.task_id)
+        if definition is None:
+            return False
+        # A task of a mapped task group has no partial_kwargs.
+        template = getattr(definition, "partial_kwargs", vars(definition)).get("sql")
+        if not isinstance(template, str):
+            return False
+        environment = self.get_template_env()
+        source = template
+        if environment.loader and template.endswith(tuple(self.template_ext)):
+            source = environment.loader.get_source(environment, template)[0]
+        tree = environment.parse(source)
+        return (
+            all(
+                _RUN_VARIABLE.fullmatch(node.name) for node in tree.find_all(nodes.Name)
+            )
+            and not list(meta.find_referenced_templates(tree))
+            # A subclass may have changed the attribute.
+            and self.render_template(template, context, environment) == self.sql
+        )
+
+    def _list_removed_task_ids(self, context: Context) -> list[str]:
+        """Return the ids of the run's tasks that the DAG no longer has."""
+        instance = context["ti"]
+        states = instance.get_task_states(instance.dag_id, run_ids=[instance.run_id])
+        task_ids: set[str] = set()
+        for name, state in states.get(instance.run_id, {}).items():
+            if state == "removed":
+                # Airflow appends the map index, if any, to the task id.
+                task_ids.update((name, re.sub(r"_\d+$", "", name)))
+        return sorted(task_ids - set(self.dag.task_dict))

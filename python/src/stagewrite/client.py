@@ -5,6 +5,7 @@ import os
 import uuid
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
+from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any
 
@@ -25,7 +26,13 @@ from stagewrite.responses import (
 _LOGGER = logging.getLogger("stagewrite")
 _PLANNING_TIMEOUT_SECONDS = 1800
 
-_Submission = Mapping[str, Any]
+
+@dataclass
+class _Submission:
+    """The body of a `submit`, and whether a response has shown its job to be stored."""
+
+    body: Mapping[str, Any]
+    is_stored: bool = False
 
 
 class Client:
@@ -198,25 +205,37 @@ class Client:
         return progress
 
     def _send_submission(self, submission: _Submission) -> JobProgress:
-        job_id = submission["query"]["jobId"]
-        return self._call_job_operation("submit", submission, job_id)
+        job_id = submission.body["query"]["jobId"]
+        progress = self._call_job_operation("submit", submission.body, job_id)
+        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
+        return progress
 
     def _poll_submission(self, submission: _Submission) -> JobProgress:
-        job_id = submission["query"]["jobId"]
+        job_id = submission.body["query"]["jobId"]
         key = {
-            "table": submission["query"]["table"],
+            "table": submission.body["query"]["table"],
             "jobId": job_id,
-            "submissionId": submission["submissionId"],
+            "submissionId": submission.body["submissionId"],
         }
         progress = self._call_job_operation("progress", key, job_id)
-        if progress.phase == "NOT_RUNNING":
+        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
+        if progress.phase == "NOT_RUNNING" and not self._is_job_deleted(submission):
             progress = self._send_submission(submission)
-        if progress.phase == "STAGED" and submission["shouldCommit"]:
+        if progress.phase == "STAGED" and submission.body["shouldCommit"]:
             raise StagewriteError(
                 f"Job {job_id!r} has phase=STAGED, but a commit was requested. "
                 "Repeat the submission"
             )
         return progress
+
+    def _is_job_deleted(self, submission: _Submission) -> bool:
+        """Return whether sending `submission` again would recreate a dropped table."""
+        if not submission.is_stored:
+            return False
+        query = submission.body["query"]
+        # No job has these options, so the comparison lists no input.
+        probe = Query(table=query["table"])
+        return self.compare_job(probe, query["jobId"]).status is None
 
     def _call_job_operation(
         self, operation: str, request: Mapping[str, object], job_id: str
@@ -253,12 +272,14 @@ class Client:
 def _create_submission(
     query: Query, job_id: str, should_commit: bool, should_restart: bool
 ) -> _Submission:
-    return {
-        **query.to_submission(job_id),
-        "shouldCommit": should_commit,
-        "shouldRestart": should_restart,
-        "submissionId": uuid.uuid4().hex,
-    }
+    return _Submission(
+        {
+            **query.to_submission(job_id),
+            "shouldCommit": should_commit,
+            "shouldRestart": should_restart,
+            "submissionId": uuid.uuid4().hex,
+        }
+    )
 
 
 def _check_success(progress: JobProgress) -> JobProgress:

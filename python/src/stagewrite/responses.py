@@ -88,6 +88,7 @@ class JobComparison(_Response):
     status: Literal["OPEN", "COMMITTING", "COMMITTED", "ABORTED"] | None = None
     has_same_options: bool
     has_same_inputs: bool
+    different_options: list[str] | None = None
 
 
 class JobList(_Response):

@@ -9,16 +9,30 @@ import itertools
 import json
 import re
 import threading
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from os.path import commonprefix
 
 from stagewrite.client import Client
-from stagewrite.errors import AuthenticationError, InvalidInputError
+from stagewrite.errors import AuthenticationError, InvalidInputError, StagewriteError
 from stagewrite.query import Query
 from stagewrite.responses import JobComparison, JobProgress
 
 # Airflow's max_map_length is 1024 by default.
 _MAP_INDEX_LIMIT = 100_000
+# The options that do not change which rows a query publishes.
+_ROW_INDEPENDENT_OPTIONS = frozenset(
+    {
+        "batch-size",
+        "checks",
+        "partition-by",
+        "property",
+        "sort-by",
+        "split-input",
+        "target-file-size",
+    }
+)
 
 
 @dataclass(frozen=True)
@@ -31,7 +45,12 @@ class TaskAttempt:
         is_first_after_clear: Whether a clear, and not a retry, started this try.
             False is no proof of a retry.
         map_index: The index of a mapped task, which extends `task_key`.
-        kill_event: Set when the scheduler ends this try, which then requests no commit.
+        kill_event: Set when the scheduler ends this try, which then commits nothing.
+        is_first_try: Whether the run has not tried this task before, so that any
+            stored job belongs to a deleted run with the same id.
+        has_common_sql: Whether every map index has the same SQL.
+        removed_task_keys: The keys of the run's tasks that its DAG no longer has.
+            Any of them may be this task under an earlier name.
     """
 
     task_key: Sequence[str]
@@ -39,6 +58,9 @@ class TaskAttempt:
     is_first_after_clear: bool
     map_index: int | None = None
     kill_event: threading.Event = field(default_factory=threading.Event)
+    is_first_try: bool = False
+    has_common_sql: bool = False
+    removed_task_keys: Sequence[Sequence[str]] = ()
 
     def format_job_id(self, index: int) -> str:
         """Return the id of the task's job with this `index`.
@@ -80,7 +102,7 @@ def publish_task(
         # Only the cluster recognizes the table under another name.
         should_republish = is_idempotent(query) and not (
             query.inputs
-            and _list_jobs(client, query.table, attempt)
+            and (attempt.removed_task_keys or _list_jobs(client, query.table, attempt))
             and client.reads_own_table(query)
         )
     publish_query = publish_generation if should_republish else publish_once
@@ -114,21 +136,27 @@ def publish_generation(
         if comparison.status is None:
             break
         if _compare_planned_job(client, query, next_id).status is None:
-            if comparison.has_same_inputs or comparison.status == "ABORTED":
+            is_run_recreated = attempt.is_first_try and _is_repeatable(client, query)
+            if not is_run_recreated and (
+                comparison.has_same_inputs or comparison.status == "ABORTED"
+            ):
                 break
             outcome = client.abort_job(query.table, job_id)
-            if outcome.phase == "ROLLED_BACK":
+            if outcome.phase == "ROLLED_BACK" and not is_run_recreated:
                 return outcome
-            if outcome.result is not None and (
-                query.mode == "append" or client.reads_own_table(query)
-            ):
+            if outcome.result is not None and not _is_repeatable(client, query):
                 raise InvalidInputError(
                     f"Job {job_id!r} published version {outcome.result.version} with "
                     "other options or inputs, and this try may be a retry or a clear. "
                     "To publish again, clear the task; otherwise mark it as successful"
                 )
         job_id = next_id
-    return _commit_job(client, query, attempt, _stage_job(client, query, job_id))
+    progress = _stage_job(client, query, job_id)
+    return _commit_job(client, query, attempt, progress, successor_id=next_id)
+
+
+def _is_repeatable(client: Client, query: Query) -> bool:
+    return query.mode != "append" and not client.reads_own_table(query)
 
 
 def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgress:
@@ -156,6 +184,13 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
             and client.abort_job(query.table, other_id).phase == "COMMITTED"
         ):
             return _report_commit(client, query, other_id)
+    for map_index, other_id in _list_task_jobs(
+        client, query.table, attempt.removed_task_keys
+    ):
+        if map_index == attempt.map_index and _has_published_rows(
+            client, query, attempt, other_id
+        ):
+            return _report_commit(client, query, other_id)
     progress = _stage_job(client, query, job_id)
     if progress.phase == "STAGED":
         # This job is stored, so of two concurrent indexes at least one lists the other.
@@ -169,13 +204,24 @@ def _stage_job(client: Client, query: Query, job_id: str) -> JobProgress:
 
 
 def _run_submission(
-    client: Client, query: Query, job_id: str, *, should_commit: bool
+    client: Client,
+    query: Query,
+    job_id: str,
+    *,
+    should_commit: bool,
+    should_restart: bool = False,
+    on_progress: Callable[[JobProgress], object] | None = None,
 ) -> JobProgress:
     """Run a job, after any running submission with the other `should_commit`."""
     while True:
         try:
             return client.run_job(
-                query, job_id, should_commit=should_commit, show_progress=False
+                query,
+                job_id,
+                should_commit=should_commit,
+                should_restart=should_restart,
+                show_progress=False,
+                on_progress=on_progress,
             )
         except InvalidInputError as error:
             if (
@@ -191,15 +237,59 @@ def _run_submission(
 
 
 def _commit_job(
-    client: Client, query: Query, attempt: TaskAttempt, progress: JobProgress
+    client: Client,
+    query: Query,
+    attempt: TaskAttempt,
+    progress: JobProgress,
+    successor_id: str | None = None,
 ) -> JobProgress:
-    """Commit the job that `progress` describes, if its phase is STAGED."""
+    """Commit the job that `progress` describes, if its phase is STAGED.
+
+    Only an abort cancels a requested commit. After one, the job `successor_id` is
+    opened, so that a retry does not take the abort for an operator's.
+    """
     if progress.phase != "STAGED":
         return progress
     job_id = progress.key.job_id
-    if attempt.kill_event.is_set():
-        raise InterruptedError(f"Job {job_id!r} was not committed: its task was killed")
-    return _run_submission(client, query, job_id, should_commit=True)
+
+    def check_kill_event(current: JobProgress | None = None) -> None:
+        if attempt.kill_event.is_set() and not (current and current.has_ended):
+            raise InterruptedError(
+                f"Job {job_id!r} was not committed: its task was killed"
+            )
+
+    check_kill_event()
+    request_commit = partial(
+        _run_submission,
+        client,
+        query,
+        job_id,
+        should_commit=True,
+        on_progress=check_kill_event,
+    )
+    try:
+        try:
+            return request_commit()
+        except InvalidInputError:
+            # The second submission refuses an input that was replaced after its read.
+            comparison = client.compare_job(query, job_id)
+            if (
+                comparison.status != "OPEN"
+                or not comparison.has_same_options
+                or comparison.has_same_inputs
+            ):
+                raise
+            check_kill_event()
+            return request_commit(should_restart=True)
+    except StagewriteError:
+        raise
+    except BaseException as error:  # Airflow's timeout is no Exception.
+        outcome = client.abort_job(query.table, job_id)
+        if outcome.result is None and successor_id is not None:
+            client.submit_job(query, successor_id, should_commit=False)
+        if outcome.result is not None and isinstance(error, InterruptedError):
+            return outcome
+        raise
 
 
 def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
@@ -222,38 +312,61 @@ def _check_other_map_indexes(
     """
     if attempt.map_index is None:
         return
-    for map_index, job_id in _list_mapped_jobs(client, query.table, attempt):
-        if (
-            map_index != attempt.map_index
-            and client.compare_job(query, job_id).has_same_options
-            and client.abort_job(query.table, job_id).phase == "COMMITTED"
+    for map_index, job_id in itertools.chain(
+        _list_task_jobs(client, query.table, [attempt.task_key]),
+        _list_task_jobs(client, query.table, attempt.removed_task_keys),
+    ):
+        if map_index != attempt.map_index and _has_published_rows(
+            client, query, attempt, job_id
         ):
             client.abort_job(query.table, own_job_id)
             raise InvalidInputError(
                 f"Job {job_id!r} of map_index={map_index} has published the query of "
-                f"map_index={attempt.map_index}, so its rows would count twice. "
-                "If that is intended, set republish_on_clear=True"
+                f"map_index={attempt.map_index} or an earlier form of it, so its rows "
+                "would count twice. If that is intended, set republish_on_clear=True"
             )
 
 
-def _list_mapped_jobs(
-    client: Client, table: str, attempt: TaskAttempt
-) -> Iterator[tuple[int, str]]:
-    """Yield the map index and id of each stored job of the task and run of `attempt`.
+def _has_published_rows(
+    client: Client, query: Query, attempt: TaskAttempt, job_id: str
+) -> bool:
+    """Return whether a job has published `query`, or an earlier form of it.
+
+    Such a job is aborted if it is unfinished.
+    """
+    comparison = client.compare_job(query, job_id)
+    has_same_item = comparison.has_same_options or (
+        comparison.different_options is not None
+        and all(
+            name.partition(" ")[0] in _ROW_INDEPENDENT_OPTIONS
+            or (name == "sql" and attempt.has_common_sql)
+            for name in comparison.different_options
+        )
+    )
+    return has_same_item and client.abort_job(query.table, job_id).phase == "COMMITTED"
+
+
+def _list_task_jobs(
+    client: Client, table: str, task_keys: Sequence[Sequence[str]]
+) -> Iterator[tuple[int | None, str]]:
+    """Yield the map index and id of each stored job of the tasks `task_keys`.
 
     An index has no job if it was refused or writes another table, so jobs are listed.
     """
-    job_ids_by_digest: dict[str, list[str]] = {}
-    for job_id in client.list_job_ids(table, _format_job_id_prefix(attempt.task_key)):
-        if "." in job_id:
-            job_ids_by_digest.setdefault(job_id.split(".")[1], []).append(job_id)
-    # A truncated id contains its map index only in the digest.
-    for map_index in range(_MAP_INDEX_LIMIT):
-        if not job_ids_by_digest:
-            return
-        digest = replace(attempt, map_index=map_index).format_job_id(0).split(".")[1]
-        for job_id in job_ids_by_digest.pop(digest, []):
-            yield map_index, job_id
+    prefixes = [_format_job_id_prefix(task_key) for task_key in task_keys]
+    job_ids = client.list_job_ids(table, commonprefix(prefixes)) if prefixes else []
+    for task_key, prefix in zip(task_keys, prefixes, strict=True):
+        job_ids_by_digest: dict[str, list[str]] = {}
+        for job_id in job_ids:
+            if job_id.startswith(prefix) and "." in job_id:
+                job_ids_by_digest.setdefault(job_id.split(".")[1], []).append(job_id)
+        # A truncated id contains its map index only in the digest.
+        for map_index in itertools.chain([None], range(_MAP_INDEX_LIMIT)):
+            if not job_ids_by_digest:
+                break
+            first_id = TaskAttempt(task_key, 0, False, map_index).format_job_id(0)
+            for job_id in job_ids_by_digest.pop(first_id.split(".")[1], []):
+                yield map_index, job_id
 
 
 def _list_jobs(client: Client, table: str, attempt: TaskAttempt) -> list[str]:
