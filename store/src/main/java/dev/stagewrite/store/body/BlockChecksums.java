@@ -3,7 +3,11 @@ package dev.stagewrite.store.body;
 import dev.stagewrite.store.chunk.ByteBuffers;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,6 +27,15 @@ final class BlockChecksums {
 
   static long computeFileSize(BodyId body) {
     return body.sizeBytes() + Integer.BYTES * ((body.sizeBytes() + BLOCK_BYTES - 1) / BLOCK_BYTES);
+  }
+
+  /** Returns the CRC32C of the trailer of the file at {@code path}. Blocks. */
+  static long readTrailerChecksum(BodyId body, Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(Channels.newInputStream(channel.position(body.sizeBytes())).readAllBytes());
+      return checksum.getValue();
+    }
   }
 
   void addData(ByteBuffer data) {

@@ -38,7 +38,8 @@ public final class BodyFiles {
   private final Set<BodyId> unreadableBodies = ConcurrentHashMap.newKeySet();
   private final UncachedBodies uncachedBodies = new UncachedBodies();
   private final boolean supportsDirectIo;
-  private volatile UnmaskedBodies unmaskedBodies = new UnmaskedBodies(Optional::empty);
+  private volatile UnmaskedBodies unmaskedBodies =
+      new UnmaskedBodies(Optional::empty, (body, checksum) -> TrailerVerifier.Result.UNKNOWN);
 
   /** Opens the files of a group and deletes those that a crash left unfinished. */
   public BodyFiles(Path groupDirectory) throws IOException {
@@ -107,6 +108,14 @@ public final class BodyFiles {
 
   boolean hasFile(BodyId body) {
     return getPath(body).toFile().length() == BlockChecksums.computeFileSize(body);
+  }
+
+  /** Throws a 410 failure if the file is missing or has a wrong size. */
+  long readTrailerChecksum(BodyId body) throws IOException {
+    if (!hasFile(body)) {
+      throw Failures.createLost("the copy of body " + body.toName() + " is missing");
+    }
+    return BlockChecksums.readTrailerChecksum(body, getPath(body));
   }
 
   /** Returns the live set of bodies of which a read has failed. */

@@ -31,10 +31,12 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
   private final BodyFiles files;
   private final BodyRepairer repairer;
   private final BodyCollector collector;
+  private final TrailerVerifier trailerVerifier;
 
   /** {@code context} carries the reads from peers. */
   public BodyMaintenance(
       BodyEnvironment environment,
+      int groupIndex,
       Context context,
       StorageSettings settings,
       BodyFiles files,
@@ -43,6 +45,11 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
     this.files = files;
     repairer = new BodyRepairer(environment, context, settings.scanInterval(), files, bodies);
     collector = new BodyCollector(settings, files);
+    trailerVerifier =
+        environment.topology().getNodeCount() == 1
+            ? new RecordedTrailerVerifier(
+                environment.directory().getGroupDirectory(groupIndex), files)
+            : new PeerTrailerVerifier(environment, context, groupIndex);
   }
 
   /**
@@ -52,8 +59,16 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
    * @param replicaScrub verifies the replica's other files, at the start of each scrub
    */
   public void startMaintenance(Supplier<Optional<GroupState>> stateSupplier, Task replicaScrub) {
-    files.setUnmaskedBodies(new UnmaskedBodies(stateSupplier));
-    scheduleTask(stateSupplier, repairer::repairBodies);
+    files.setUnmaskedBodies(new UnmaskedBodies(stateSupplier, trailerVerifier));
+    scheduleTask(
+        stateSupplier,
+        state -> {
+          // The node is not ready before the repairer's first scan.
+          if (trailerVerifier instanceof RecordedTrailerVerifier recorded) {
+            recorded.updateChecksums(state);
+          }
+          repairer.repairBodies(state);
+        });
     scheduleTask(
         stateSupplier,
         new BodyScrubber(settings.scrubInterval(), files, replicaScrub)::scrubSegment);

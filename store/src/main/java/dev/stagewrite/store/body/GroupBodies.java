@@ -191,6 +191,17 @@ public final class GroupBodies {
   }
 
   /**
+   * Serves {@link PeerOperation#GET_TRAILER_CHECKSUM}. It does not use the read executor, whose
+   * threads wait for this call on other nodes.
+   */
+  public Future<Buffer> readTrailerChecksum(BodyId body) {
+    return environment
+        .vertx()
+        .executeBlocking(() -> requireNonNull(files).readTrailerChecksum(body), false)
+        .map(checksum -> Buffer.buffer(Long.BYTES).appendLong(checksum));
+  }
+
+  /**
    * Writes a range to {@code output} and ends it. Bytes come from any replica whose checksums are
    * right.
    */

@@ -3,14 +3,13 @@ package dev.stagewrite.store.body;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.backend.Listing;
+import dev.stagewrite.store.body.TrailerVerifier.Result;
 import dev.stagewrite.store.s3.Digest;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.GroupState;
 import dev.stagewrite.store.state.StoredValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
@@ -18,55 +17,63 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the file of another body in place of one without a checksum mask, as release 0.1.0 wrote
- * them. Its block checksums are valid, so it is compared with the digest in the object's entry.
- * Thread-safe; methods block.
+ * them. Its block checksums are valid, so it is compared with the digest in the object's entry. A
+ * {@link TrailerVerifier} decides if the entry has none, or a block is damaged. Thread-safe;
+ * methods block.
  */
 final class UnmaskedBodies {
   private static final int PAGE_SIZE = 1000;
   private static final Pattern MD5_ETAG = Pattern.compile("\"([0-9a-f]{32})\"");
 
-  /** The key of {@code isForeignByTrailer} is the CRC32C of a file's block checksums. */
-  private record ExpectedDigest(
-      String header, String base64Value, Map<Long, Boolean> isForeignByTrailer) {
-    ExpectedDigest(String header, String base64Value) {
-      this(header, base64Value, new HashMap<>());
-    }
-  }
+  private record ExpectedDigest(String header, String base64Value) {}
 
   private final Supplier<Optional<GroupState>> stateSupplier;
+  private final TrailerVerifier trailerVerifier;
+
+  /** The key of each inner map is the CRC32C of a file's trailer. */
+  private final Map<BodyId, Map<Long, Result>> results = new ConcurrentHashMap<>();
+
   private @Nullable Map<BodyId, ExpectedDigest> digests;
 
   /** {@code stateSupplier} returns the state of the replica if it has caught up. */
-  UnmaskedBodies(Supplier<Optional<GroupState>> stateSupplier) {
+  UnmaskedBodies(Supplier<Optional<GroupState>> stateSupplier, TrailerVerifier trailerVerifier) {
     this.stateSupplier = stateSupplier;
+    this.trailerVerifier = trailerVerifier;
   }
 
-  /** Returns whether {@code path} is an intact file of another body. Reads each file once. */
+  /** Returns whether {@code path} is the file of another body. Reads each file once. */
   boolean isForeignFile(BodyId body, Path path) throws IOException {
-    long trailerChecksum = computeTrailerChecksum(body, path);
+    long trailerChecksum = BlockChecksums.readTrailerChecksum(body, path);
     ExpectedDigest expected = loadDigests().get(body);
-    if (expected == null) {
-      return false;
-    }
-    synchronized (expected) {
-      Boolean isForeign = expected.isForeignByTrailer().get(trailerChecksum);
-      if (isForeign == null) {
-        isForeign = hasOtherDigest(body, path, expected);
-        expected.isForeignByTrailer().put(trailerChecksum, isForeign);
+    Map<Long, Result> resultsByTrailer = results.computeIfAbsent(body, key -> new HashMap<>());
+    Result result;
+    synchronized (resultsByTrailer) {
+      result = resultsByTrailer.get(trailerChecksum);
+      if (result == null) {
+        result = expected == null ? Result.UNKNOWN : verifyDigest(body, path, expected);
+        resultsByTrailer.put(trailerChecksum, result);
       }
-      return isForeign;
     }
+    if (result == Result.UNKNOWN) {
+      result = trailerVerifier.verifyTrailer(body, trailerChecksum);
+      if (result == Result.MATCH) {
+        synchronized (resultsByTrailer) {
+          resultsByTrailer.put(trailerChecksum, result);
+        }
+      }
+    }
+    return result == Result.MISMATCH;
   }
 
-  private static boolean hasOtherDigest(BodyId body, Path path, ExpectedDigest expected)
+  private static Result verifyDigest(BodyId body, Path path, ExpectedDigest expected)
       throws IOException {
     Digest digest = Digest.ofHeader(expected.header());
     ByteBuffer buffer = ByteBuffer.allocate(4 * BlockChecksums.BLOCK_BYTES);
@@ -77,19 +84,11 @@ final class UnmaskedBodies {
       }
     } catch (IOException e) {
       // The other blocks of a damaged file may be the only intact ones in the group.
-      return false;
+      return Result.UNKNOWN;
     }
-    return !Base64.getEncoder()
-        .encodeToString(digest.finishDigest())
-        .equals(expected.base64Value());
-  }
-
-  private static long computeTrailerChecksum(BodyId body, Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(Channels.newInputStream(channel.position(body.sizeBytes())).readAllBytes());
-      return checksum.getValue();
-    }
+    return Base64.getEncoder().encodeToString(digest.finishDigest()).equals(expected.base64Value())
+        ? Result.MATCH
+        : Result.MISMATCH;
   }
 
   /** Scans the entries once, because the state has no index from a body to its key. */

@@ -13,6 +13,7 @@ public enum PeerOperation {
   WRITE_KEYS,
   READ_BODY,
   WRITE_BODY,
+  GET_TRAILER_CHECKSUM,
   GET_IDENTITY,
   JOIN_STORE;
 

@@ -231,6 +231,14 @@ public final class RaftMember implements AutoCloseable {
     return gate.isCaughtUp();
   }
 
+  /**
+   * Returns whether the state has every write that was acknowledged before this member's start. A
+   * single node has no peer to catch up with, and passes its gate before it has replayed its log.
+   */
+  public boolean hasRecoveredState() {
+    return isCaughtUp() && (appliedIndexFile == null || division.getInfo().isLeaderReady());
+  }
+
   /** Returns the encoded status. May block. */
   public byte[] encodeStatus() {
     return Codec.encodeBytes(getStatus());

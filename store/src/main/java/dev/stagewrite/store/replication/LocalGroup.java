@@ -61,7 +61,8 @@ final class LocalGroup implements AutoCloseable {
     BodyFiles files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
     bodies = new GroupBodies(environment, groupIndex, files);
     maintenance =
-        new BodyMaintenance(environment, context, replicaEnvironment.settings(), files, bodies);
+        new BodyMaintenance(
+            environment, groupIndex, context, replicaEnvironment.settings(), files, bodies);
     replica = new Replica(replicaEnvironment, groupIndex, maintenance);
     List<Integer> followers = environment.topology().getOtherMembers(groupIndex);
     followerCaller =
@@ -73,7 +74,7 @@ final class LocalGroup implements AutoCloseable {
   void startGroup() {
     replica.startReplica();
     maintenance.startMaintenance(
-        () -> replica.findMember().filter(RaftMember::isCaughtUp).map(RaftMember::getState),
+        () -> replica.findMember().filter(RaftMember::hasRecoveredState).map(RaftMember::getState),
         state -> replica.requireMember().scrubStorage());
   }
 
@@ -133,6 +134,8 @@ final class LocalGroup implements AutoCloseable {
                 return Buffer.buffer();
               },
               false);
+      case GET_TRAILER_CHECKSUM ->
+          bodies.readTrailerChecksum(Codec.decodeRequest(content.getBytes(), BodyId.class));
       case READ_KEYS -> readKeys(Codec.decodeRequest(content.getBytes(), ReadRequest.class));
       case WRITE_KEYS ->
           Future.fromCompletionStage(

@@ -1,0 +1,98 @@
+package dev.stagewrite.store.body;
+
+import dev.stagewrite.store.disk.ChecksummedFile;
+import dev.stagewrite.store.state.BodyId;
+import dev.stagewrite.store.state.GroupState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a trailer with the checksum that a single node recorded when it first found the file.
+ * Each line of the record is a body's name and that checksum.
+ */
+final class RecordedTrailerVerifier implements TrailerVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordedTrailerVerifier.class);
+  private static final int PAGE_SIZE = 1000;
+
+  private final Path path;
+  private final BodyFiles files;
+  private volatile Map<String, Long> checksumsByName;
+  private boolean isUpdated;
+
+  RecordedTrailerVerifier(Path groupDirectory, BodyFiles files) {
+    path = groupDirectory.resolve("trailer-checksums");
+    this.files = files;
+    checksumsByName = readChecksums(path);
+  }
+
+  private static Map<String, Long> readChecksums(Path path) {
+    try {
+      return Files.notExists(path)
+          ? Map.of()
+          : ChecksummedFile.readText(path)
+              .lines()
+              .map(line -> line.split(" ", 2))
+              .collect(Collectors.toMap(fields -> fields[0], fields -> Long.valueOf(fields[1])));
+    } catch (IOException e) {
+      LOGGER.warn("the trailer checksums will be recorded again: {}", e.getMessage());
+      return Map.of();
+    }
+  }
+
+  @Override
+  public Result verifyTrailer(BodyId body, long trailerChecksum) {
+    Long expected = checksumsByName.get(body.toName());
+    if (expected == null) {
+      return Result.UNKNOWN;
+    }
+    return expected == trailerChecksum ? Result.MATCH : Result.MISMATCH;
+  }
+
+  /** Adds the unrecorded bodies of {@code state} and removes deleted ones, once for each start. */
+  synchronized void updateChecksums(GroupState state) throws IOException {
+    if (isUpdated) {
+      return;
+    }
+    Map<String, Long> updated = new HashMap<>();
+    for (List<BodyId> page = state.listBodies("", PAGE_SIZE);
+        !page.isEmpty();
+        page = state.listBodies(page.get(page.size() - 1).toName(), PAGE_SIZE)) {
+      for (BodyId body : page) {
+        if (body.checksumMask() == 0) {
+          updated.compute(body.toName(), (name, absent) -> findChecksum(body));
+        }
+      }
+    }
+    // A failed write, as on a full disk, is repeated at the next start.
+    isUpdated = true;
+    if (!updated.equals(checksumsByName)) {
+      checksumsByName = updated;
+      ChecksummedFile.writeText(
+          path,
+          updated.entrySet().stream()
+              .map(entry -> entry.getKey() + " " + entry.getValue())
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  private @Nullable Long findChecksum(BodyId body) {
+    Long recorded = checksumsByName.get(body.toName());
+    if (recorded != null || !files.hasFile(body)) {
+      return recorded;
+    }
+    try {
+      return files.readTrailerChecksum(body);
+    } catch (IOException e) {
+      LOGGER.warn("cannot read the trailer of body {}: {}", body.toName(), e.getMessage());
+      return null;
+    }
+  }
+}
