@@ -8,4 +8,4 @@
 
 **Fix.** The process exits with code 1. An error in one request still only fails that request.
 
-**Test.** None in the build. With a preloaded library that fails thread starts during an election, both affected nodes exited.
+**Test.** `StoreCommandTest`. Without the handler, the node survives both of its errors. With a preloaded library that fails thread starts during an election, both affected nodes exited.
