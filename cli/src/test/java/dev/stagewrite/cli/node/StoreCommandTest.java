@@ -72,10 +72,14 @@ class StoreCommandTest {
         .environment()
         .putAll(
             Map.of(
-                "CLASSPATH", System.getProperty("java.class.path"),
-                "AWS_ACCESS_KEY_ID", "test",
-                "AWS_SECRET_ACCESS_KEY", "5".repeat(64),
-                "AWS_EC2_METADATA_DISABLED", "true"));
+                "CLASSPATH",
+                System.getProperty("java.class.path"),
+                "AWS_ACCESS_KEY_ID",
+                "test",
+                "AWS_SECRET_ACCESS_KEY",
+                "5".repeat(64),
+                "AWS_EC2_METADATA_DISABLED",
+                "true"));
     Process process = builder.start();
     try {
       assertThat(process.waitFor(2, TimeUnit.MINUTES)).isTrue();

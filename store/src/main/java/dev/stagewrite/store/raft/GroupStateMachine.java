@@ -36,6 +36,7 @@ final class GroupStateMachine extends BaseStateMachine {
   private final SnapshotStorage snapshots;
   private final BodyListener bodyListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final AtomicLong contentBytesSinceSnapshot = new AtomicLong();
   private final AtomicInteger retentionCount = new AtomicInteger();
   private final AtomicLong compactionLimitBytes = new AtomicLong();
   private final SegmentDirectorySync segmentSync;
@@ -114,6 +115,7 @@ final class GroupStateMachine extends BaseStateMachine {
                 Codec.decodeBytes(content, MutationBatch.class), entry.getIndex(), bodyListener);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     bytesSinceSnapshot.addAndGet((long) content.length + ENTRY_OVERHEAD_BYTES);
+    contentBytesSinceSnapshot.addAndGet(content.length);
     return Message.valueOf(UnsafeByteOperations.unsafeWrap(response));
   }
 
@@ -180,8 +182,14 @@ final class GroupStateMachine extends BaseStateMachine {
     boolean due = retentionCount.get() == 0 && bytesSinceSnapshot.get() >= intervalBytes;
     if (due) {
       bytesSinceSnapshot.set(0);
+      contentBytesSinceSnapshot.set(0);
     }
     return due;
+  }
+
+  /** Returns the size of the entries since the last snapshot, without their cost of replay. */
+  long getContentBytesSinceSnapshot() {
+    return contentBytesSinceSnapshot.get();
   }
 
   /** Makes each snapshot compact the database, if that writes at most {@code limitBytes}. */

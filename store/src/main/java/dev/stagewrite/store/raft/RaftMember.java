@@ -387,6 +387,10 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
+  long getContentBytesSinceSnapshot() {
+    return stateMachine.getContentBytesSinceSnapshot();
+  }
+
   void setCompactionLimit(long limitBytes) {
     stateMachine.setCompactionLimit(limitBytes);
   }

@@ -224,7 +224,11 @@ public final class Replica implements AutoCloseable {
       trigger.checkLeader(current, statuses);
       lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
       reclaimer.reclaimSpace(current, statuses.values());
-      current.compactLog(environment.settings().snapshotIntervalBytes());
+      long intervalBytes = environment.settings().snapshotIntervalBytes();
+      if (!reclaimer.shouldRetainLog(current.getLastApplied().getIndex(), statuses)
+          || current.getContentBytesSinceSnapshot() >= intervalBytes) {
+        current.compactLog(intervalBytes);
+      }
       if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }

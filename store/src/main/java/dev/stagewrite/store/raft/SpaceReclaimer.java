@@ -3,6 +3,9 @@ package dev.stagewrite.store.raft;
 import dev.stagewrite.store.disk.DataDirectory;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Frees the space of deleted inline values while the disk is full. They stay in the log, the
@@ -17,6 +20,10 @@ final class SpaceReclaimer {
   private final DataDirectory directory;
   private final int peerCount;
   private final long retainedEntryCount;
+
+  /** The peers that have reported a full disk, and have not been current with free space since. */
+  private final Set<Integer> fullPeers = new HashSet<>();
+
   private long pollCount;
 
   SpaceReclaimer(DataDirectory directory, int peerCount, long retainedEntryCount) {
@@ -48,6 +55,31 @@ final class SpaceReclaimer {
   }
 
   /**
+   * Returns whether a snapshot would purge entries that a peer with a full disk lacks. That peer
+   * may have no space to receive the snapshot. Is called at every poll, with the statuses of the
+   * members that respond.
+   */
+  boolean shouldRetainLog(long appliedIndex, Map<Integer, ReplicaStatus> peers) {
+    peers.forEach(
+        (nodeIndex, status) -> {
+          if (!status.hasSpace()) {
+            fullPeers.add(nodeIndex);
+          } else if (isCurrent(status, appliedIndex, retainedEntryCount)) {
+            fullPeers.remove(nodeIndex);
+          }
+        });
+    // The longer log must not fill the local disk.
+    return fullPeers.stream()
+            .map(peers::get)
+            .anyMatch(peer -> peer == null || !isCurrent(peer, appliedIndex, retainedEntryCount))
+        && directory.getCompactionBytes() > 0;
+  }
+
+  private static boolean isCurrent(ReplicaStatus peer, long appliedIndex, long retainedEntryCount) {
+    return appliedIndex - peer.lastEntryIndex() <= retainedEntryCount / 2;
+  }
+
+  /**
    * Returns whether every peer can catch up from the log after a snapshot at {@code appliedIndex},
    * of which Ratis keeps only {@code retainedEntryCount} entries. Half of them are a margin for the
    * entries that are applied before the snapshot starts.
@@ -55,7 +87,6 @@ final class SpaceReclaimer {
   static boolean canTakeSnapshot(
       long appliedIndex, Collection<ReplicaStatus> peers, int peerCount, long retainedEntryCount) {
     return peers.size() == peerCount
-        && peers.stream()
-            .allMatch(peer -> appliedIndex - peer.lastEntryIndex() <= retainedEntryCount / 2);
+        && peers.stream().allMatch(peer -> isCurrent(peer, appliedIndex, retainedEntryCount));
   }
 }

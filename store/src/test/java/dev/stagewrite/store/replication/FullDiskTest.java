@@ -56,6 +56,34 @@ class FullDiskTest {
   }
 
   @Test
+  void keepsLogOfDeletesForStoppedFullNode() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      // The interval is 128 small entries, and a segment has 32 KiB.
+      cluster.setSnapshotInterval(256 << 10, Duration.ofHours(1));
+      cluster.startNodes(0, 1);
+      cluster.settings = createSettings(FULL_RESERVE_BYTES);
+      cluster.startAll();
+      waitUntil("node 2 reclaims space", () -> hasSnapshot(cluster, 2));
+      cluster.stopNodes(2);
+      List<String> keys = List.of(cluster.createKeys("key").get(0));
+      for (int index = 0; index < 400; index++) {
+        cluster.runCall(0, store -> store.deleteKeys(keys));
+      }
+      assertThat(List.of(0, 1)).noneMatch(node -> hasSnapshot(cluster, node));
+
+      for (int index = 0; index < 5; index++) {
+        cluster.putValue(0, keys.get(0), new byte[60_000]);
+      }
+      waitUntil("the size of the log is still bounded", () -> hasSnapshot(cluster, 0));
+    }
+  }
+
+  private static boolean hasSnapshot(TestCluster cluster, int node) {
+    return !TestCluster.findFiles(cluster.getDirectory(node), "groups/0/replica/snapshots/.*")
+        .isEmpty();
+  }
+
+  @Test
   void uploadsInProgressCountAgainstFreeSpace() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 1)) {
       cluster.startAll();
