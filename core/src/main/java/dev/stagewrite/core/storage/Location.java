@@ -90,8 +90,10 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
 
   /** Returns the path of {@code descendant} below this location, or empty if it is elsewhere. */
   public Optional<String> relativize(Location descendant) {
-    return descendant.uri.startsWith(uri + "/")
-        ? Optional.of(descendant.uri.substring(uri.length() + 1))
+    // The root directory is the only normalized location that ends with a slash.
+    String prefix = uri.equals(FILE_SCHEME + "/") ? uri : uri + "/";
+    return descendant.uri.startsWith(prefix)
+        ? Optional.of(descendant.uri.substring(prefix.length()))
         : Optional.empty();
   }
 

@@ -32,6 +32,15 @@ class RestrictedObjectStoreTest {
     assertThat(createStore().readObject(location)).containsExactly(7);
   }
 
+  @Test
+  void rootDirectoryAllowsEveryLocalPath() throws IOException {
+    Path file = Files.write(directory.resolve("file"), new byte[] {7});
+    ObjectStore store =
+        ObjectStores.fromVariables(Map.of(ObjectStores.ALLOWED_LOCATIONS_VARIABLE, "s3://,/"));
+
+    assertThat(store.readObject(Location.of(file))).containsExactly(7);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
