@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.exchange.ExchangeLostException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
 
   /** Omits the middle of a long {@code message}, which can quote a value of any size. */
   public Failure {
+    // JSON from another program may have no message.
+    message = Objects.requireNonNullElse(message, "");
     if (message.length() > MAXIMUM_MESSAGE_LENGTH) {
       int retainedCount = MAXIMUM_MESSAGE_LENGTH / 8;
       int start = message.offsetByCodePoints(0, retainedCount);

@@ -24,6 +24,14 @@ class FailureTest {
   }
 
   @Test
+  void failureWithoutMessageKeepsItsCode() {
+    Failure failure =
+        Json.decodeValue(Json.encodeValue(Map.of("code", ErrorCode.DATA_ERROR)), Failure.class);
+
+    assertThat(failure).isEqualTo(new Failure(ErrorCode.DATA_ERROR, ""));
+  }
+
+  @Test
   void messageWithALongNameAndValueIsDecoded() {
     Map<String, String> expected = Map.of("k".repeat(60_000), "v".repeat(21_000_000));
 
