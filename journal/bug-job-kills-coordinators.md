@@ -10,4 +10,4 @@
 
 **Test.** `ClusterSimulationTest.suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading`. It was not tried on real processes.
 
-**Cost and limits.** The lease has one more optional property. A standby of 0.2.0 would refuse it, so it is written only once the lease has a `submissionId`. Eight unrelated failovers in such quick succession also suspend a job.
+**Cost and limits.** The lease has one more optional property. A standby of 0.2.0 would refuse it, so it is written only once the lease has a `submissionId`. Until then the count was at first omitted, and such a job was never suspended; the test failed that way without ids. It is now stored as a negative `unfinishedRecoveryCount`, which 0.2.0 accepts and resets. Eight unrelated crashes in such quick succession also suspend a job.

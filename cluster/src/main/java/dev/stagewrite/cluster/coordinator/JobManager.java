@@ -120,6 +120,7 @@ final class JobManager implements JobService {
     List<ManagedJob> stalledJobs = new ArrayList<>();
     for (JobEntry entry :
         registry.jobs().stream()
+            .map(JobEntry::decodeStalledTermCount)
             .sorted(Comparator.comparingInt(JobEntry::unfinishedRecoveryCount))
             .toList()) {
       ManagedJob job = new ManagedJob(context, entry, LifecycleState.LOADING);
@@ -129,6 +130,7 @@ final class JobManager implements JobService {
           .forEach(id -> submissions.addSubmission(SubmissionKey.of(entry.key(), id), job));
       if (entry.stalledTermCount() >= ISOLATED_TERM_COUNT) {
         stalledJobs.add(job);
+        job.scheduleLoadingChecks();
       } else {
         (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::adoptJob);
       }

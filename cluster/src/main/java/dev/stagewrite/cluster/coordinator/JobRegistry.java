@@ -26,4 +26,14 @@ record JobRegistry(
   JobRegistry {
     committedSubmissions = Objects.requireNonNullElse(committedSubmissions, List.of());
   }
+
+  /** Returns the registry of a coordinator that stops in order, which no job has caused. */
+  JobRegistry withoutStalledTerms() {
+    return new JobRegistry(
+        jobs.stream().map(entry -> entry.decodeStalledTermCount().withStalledTermCount(0)).toList(),
+        uncleanedJobs,
+        endedJobs,
+        lastCommitMillisByTable,
+        committedSubmissions);
+  }
 }

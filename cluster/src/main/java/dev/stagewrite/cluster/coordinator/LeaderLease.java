@@ -187,7 +187,7 @@ final class LeaderLease {
   synchronized void releaseLease() {
     isReleased = true;
     if (isHeld()) {
-      writeRecord(heldEpoch, null, listener.getRegistry());
+      writeRecord(heldEpoch, null, listener.getRegistry().withoutStalledTerms());
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,15 +126,31 @@ final class ManagedJob implements StageTracker.Owner {
   /** Ends a job that passes its timeout, or is aborted in the store, while it is planned. */
   private void checkOpening() {
     Table table = Table.at(context.environment(), key.table());
-    JobStateMachine stateMachine = new JobStateMachine(table, key.jobId());
     Optional<String> reason = entry.findExceededLimit(context.environment().clock().millis(), 0);
     reason.ifPresent(
         text -> new JobOpener(table).abortUnopenedJob(key.jobId(), entry.optionsHash(), text));
     // The planner reports a commit, and refuses a submission whose options differ from the job's.
+    endIfAborted(reason, stored -> state == LifecycleState.OPENING && entry.hasOptionsOf(stored));
+  }
+
+  /** Ends an adopted job that passes its timeout, or is aborted, while it waits to be loaded. */
+  void scheduleLoadingChecks() {
+    scheduleChecks(
+        () -> state != LifecycleState.LOADING,
+        () ->
+            endIfAborted(
+                entry.findExceededLimit(context.environment().clock().millis(), 0),
+                stored -> state == LifecycleState.LOADING && !isReplacedBy(stored)));
+  }
+
+  /** Aborts the stored job if there is a {@code reason}, provided that {@code isOwnState} holds. */
+  private void endIfAborted(Optional<String> reason, Predicate<JobState> isOwnState) {
+    JobStateMachine stateMachine =
+        new JobStateMachine(Table.at(context.environment(), key.table()), key.jobId());
     stateMachine
         .findState()
         .map(JobStateMachine.Observation::state)
-        .filter(stored -> state == LifecycleState.OPENING && entry.hasOptionsOf(stored))
+        .filter(isOwnState)
         .map(stored -> reason.map(stateMachine::abortJob).orElse(stored))
         .filter(stored -> stored.status() == JobState.Status.ABORTED)
         .ifPresent(aborted -> endJob(getProgress().withOutcome(aborted)));
@@ -242,9 +259,7 @@ final class ManagedJob implements StageTracker.Owner {
   private void loadJob() {
     Table table = Table.at(context.environment(), key.table());
     JobState stored = new JobStateMachine(table, key.jobId()).resolveState().state();
-    String planId = entry.planId();
-    if (!entry.hasOptionsOf(stored)
-        || (planId != null && !stored.hasEnded() && !planId.equals(stored.planId()))) {
+    if (isReplacedBy(stored)) {
       releaseReplacedJob();
     } else if (stored.hasEnded()) {
       endJob(getProgress().withOutcome(stored));
@@ -253,6 +268,12 @@ final class ManagedJob implements StageTracker.Owner {
           new StageTracker(context, entry, Job.load(table, key.jobId(), stored), false, this),
           LifecycleState.RUNNING);
     }
+  }
+
+  private boolean isReplacedBy(JobState stored) {
+    String planId = entry.planId();
+    return !entry.hasOptionsOf(stored)
+        || (planId != null && !stored.hasEnded() && !planId.equals(stored.planId()));
   }
 
   /** A client that still waits resends its submission, which is then compared with that job. */
@@ -525,11 +546,12 @@ final class ManagedJob implements StageTracker.Owner {
     StageTracker current = tracker;
     JobEntry updated = current == null ? entry : current.updateEntry(entry);
     String planId = current == null ? updated.planId() : current.job.getPlanId();
-    boolean isSuspect =
-        hasSubmissionIds && !suspicionEnd.isDone() && (current == null || !current.hasNewRecord());
-    return updated
-        .withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId)
-        .withStalledTermCount(isSuspect ? updated.stalledTermCount() : 0);
+    boolean isSuspect = !suspicionEnd.isDone() && (current == null || !current.hasNewRecord());
+    JobEntry registered =
+        updated
+            .withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId)
+            .withStalledTermCount(isSuspect ? updated.stalledTermCount() : 0);
+    return hasSubmissionIds ? registered : registered.encodeStalledTermCount();
   }
 
   void countZombieWrite() {

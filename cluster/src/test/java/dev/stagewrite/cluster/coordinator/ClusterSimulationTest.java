@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -389,11 +390,76 @@ class ClusterSimulationTest {
     assertPublishedOnce("harmless");
   }
 
+  /** Stops the active coordinator {@code count} times, each 3 s into its term. */
+  private void stopActiveCoordinators(int count, boolean isOrderly) {
+    for (int termCount = 0; termCount < count; termCount++) {
+      network.runUntil(
+          () -> coordinators.keySet().stream().anyMatch(Coordinator::isActive),
+          TERMINATION_TIMEOUT);
+      network.runUntil(() -> false, Duration.ofSeconds(3));
+      Coordinator active =
+          coordinators.keySet().stream().filter(Coordinator::isActive).findAny().orElseThrow();
+      if (isOrderly) {
+        active.close();
+      }
+      coordinators.get(active).killProcess();
+    }
+  }
+
   @Test
-  void suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading() {
+  void orderlyFailoversSuspendNoJob() {
     startCluster(1, 0);
-    List.of("fatal", "harmless")
-        .forEach(jobId -> pollJob(createSubmission(jobId, 0).withSubmissionId(jobId), false));
+    pollJob(createSubmission("job", 0).withSubmissionId("id"), false);
+    stopActiveCoordinators(20, true);
+    startWorker("worker");
+    network.runUntil(() -> countEndedJobs() == 1, TERMINATION_TIMEOUT);
+
+    assertPublishedOnce("job");
+  }
+
+  @Test
+  void abortsJobAtItsTimeoutWhileItWaitsForIsolatedRecovery() {
+    startCluster(1, 0);
+    pollJob(createSubmission("unlimited", 0).withSubmissionId("id"), false);
+    network.runUntil(() -> !progressByJobId.isEmpty(), TERMINATION_TIMEOUT);
+    pollJob(
+        createSubmission("limited", 0)
+            .withSubmissionId("id")
+            .withLimits(new JobLimits(50_000L, null)),
+        false);
+    network.scheduleEvent(
+        Duration.ofSeconds(55),
+        () ->
+            assertThat(progressByJobId.get("limited").failure())
+                .extracting(Failure::message)
+                .asString()
+                .contains("--timeout of 50 s"));
+    stopActiveCoordinators(6, false);
+    network.runUntil(() -> false, Duration.ofSeconds(60));
+
+    assertThat(countEndedJobs()).isEqualTo(1);
+  }
+
+  @Test
+  void countsStalledTermsWithoutNewPropertyUnlessClientsSendSubmissionIds() {
+    startCluster(1, 0);
+    pollJob(createSubmission("job", 0), false);
+    stopActiveCoordinators(3, false);
+
+    assertThat(table.store.readObject(TestTable.LOCATION.resolve("_cluster/lease")))
+        .asString()
+        .contains("\"job\"")
+        .doesNotContain("stalledTermCount");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading(boolean hasSubmissionIds) {
+    startCluster(1, 0);
+    for (String jobId : List.of("fatal", "harmless")) {
+      JobSubmission submission = createSubmission(jobId, 0);
+      pollJob(hasSubmissionIds ? submission.withSubmissionId(jobId) : submission, false);
+    }
     Predicate<Coordinator> runsFatalJob =
         coordinator ->
             coordinator.getStatus().jobs().stream()
