@@ -10,4 +10,4 @@
 
 **Test.** `ChildProcessesTest.abortStopsJoinFilter`.
 
-**Cost and limits.** A slow filter of a running job still takes no slot, and holds fetch permits until it ends.
+**Cost and limits.** A slow filter of a running job still takes no slot.

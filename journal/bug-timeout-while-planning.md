@@ -10,4 +10,4 @@
 
 **Test.** `ChildProcessesTest.timeoutStopsPlanning`.
 
-**Cost and limits.** The other requests of a killed planning process start again, two at a time.
+**Cost and limits.** The other requests of a killed planning process [start again](bug-timeout-delays-other-checks.md).

@@ -30,11 +30,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Does everything that evaluates users' SQL in one long-lived {@link PlanningProcess}. When that
- * dies, each of its requests is repeated in a process of its own, so only the culprit fails.
+ * crashes, each of its requests is repeated in a process of its own, so only the culprit fails. If
+ * it was killed because of one request, the others are repeated together in its replacement.
  */
 final class ProcessBackend implements JobBackend {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessBackend.class);
   private static final int ISOLATED_PROCESS_LIMIT = 2;
+
+  /** Later repetitions are isolated, so that a series of cancellations cannot starve a request. */
+  private static final int SHARED_REPETITION_LIMIT = 2;
 
   private final Environment environment;
   private final RecordCache cache;
@@ -115,12 +119,17 @@ final class ProcessBackend implements JobBackend {
   private <T> T sendRequest(
       PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled) {
     try {
-      try {
-        return getSharedProcess().callHandler(request, resultType, isCancelled);
-      } catch (ProcessEndedException e) {
-        getSharedProcess();
-        LOGGER.warn("The planning process {}", e.getMessage());
-        return sendIsolatedRequest(request, resultType, isCancelled);
+      for (int repetitionCount = 0; ; repetitionCount++) {
+        try {
+          return getSharedProcess().callHandler(request, resultType, isCancelled);
+        } catch (ProcessEndedException e) {
+          getSharedProcess();
+          LOGGER.warn("The planning process {}", e.getMessage());
+          if (!e.hasKnownCause() || repetitionCount == SHARED_REPETITION_LIMIT) {
+            return sendIsolatedRequest(request, resultType, isCancelled);
+          }
+          checkNotCancelled(isCancelled);
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -132,9 +141,7 @@ final class ProcessBackend implements JobBackend {
       PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled)
       throws InterruptedException {
     do {
-      if (isCancelled.getAsBoolean()) {
-        throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled");
-      }
+      checkNotCancelled(isCancelled);
     } while (!isolatedProcesses.tryAcquire(1, TimeUnit.SECONDS));
     try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits, variables)) {
       return process.callHandler(request, resultType, isCancelled);
@@ -143,6 +150,12 @@ final class ProcessBackend implements JobBackend {
           ErrorCode.INVALID_INPUT, "The process that handled only this query " + e.getMessage(), e);
     } finally {
       isolatedProcesses.release();
+    }
+  }
+
+  private static void checkNotCancelled(BooleanSupplier isCancelled) {
+    if (isCancelled.getAsBoolean()) {
+      throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled");
     }
   }
 

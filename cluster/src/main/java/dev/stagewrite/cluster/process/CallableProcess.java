@@ -35,7 +35,7 @@ public final class CallableProcess implements AutoCloseable {
   private final ChildProcess process;
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Long, CompletableFuture<Message>> responses = new ConcurrentHashMap<>();
-  private final CompletableFuture<String> exitReason = new CompletableFuture<>();
+  private final CompletableFuture<Exit> exit = new CompletableFuture<>();
 
   /** The process is killed when its memory, or the duration of one call, passes its limit. */
   public record Limits(long memoryBytes, Duration timeout) {
@@ -53,10 +53,20 @@ public final class CallableProcess implements AutoCloseable {
   public static final class ProcessEndedException extends Exception {
     private static final long serialVersionUID = 1;
 
-    ProcessEndedException(String reason) {
-      super(reason);
+    private final boolean hasKnownCause;
+
+    private ProcessEndedException(Exit exit) {
+      super(exit.reason());
+      hasKnownCause = exit.hasKnownCause();
+    }
+
+    /** Returns whether the cause was a call that was cancelled or has failed with a timeout. */
+    public boolean hasKnownCause() {
+      return hasKnownCause;
     }
   }
+
+  private record Exit(String reason, boolean hasKnownCause) {}
 
   private record Message(long callId, @Nullable JsonNode value, @Nullable Failure failure) {}
 
@@ -75,7 +85,7 @@ public final class CallableProcess implements AutoCloseable {
                 responses
                     .getOrDefault(response.callId(), new CompletableFuture<>())
                     .complete(response),
-            exit -> exitReason.complete("crashed with " + exit));
+            status -> exit.complete(new Exit("crashed with " + status, false)));
   }
 
   /** Answers the parent's calls, each on its own thread. Does not return. */
@@ -129,31 +139,32 @@ public final class CallableProcess implements AutoCloseable {
         return future.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException | ExecutionException e) {
         if (process.readResidentBytes() > limits.memoryBytes()) {
-          killProcess("passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()));
+          killProcess(
+              "passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()), false);
         }
         cancelledMillis += isCancelled.getAsBoolean() ? POLL_INTERVAL_MILLIS : 0;
         if (cancelledMillis > CANCELLATION_TIMEOUT_MILLIS) {
-          killProcess("was killed after the cancellation of a call");
+          killProcess("was killed after the cancellation of a call", true);
         }
         if (hasEnded()) {
-          throw new ProcessEndedException(exitReason.join());
+          throw new ProcessEndedException(exit.join());
         }
       }
     }
-    killProcess("was killed after the timeout of another call");
+    killProcess("was killed after the timeout of another call", true);
     throw StagewriteException.of(
         ErrorCode.INVALID_INPUT,
         "The request did not end within timeoutSeconds=%d",
         limits.timeout().toSeconds());
   }
 
-  private void killProcess(String reason) {
-    exitReason.complete(reason);
+  private void killProcess(String reason, boolean hasKnownCause) {
+    exit.complete(new Exit(reason, hasKnownCause));
     process.killProcess();
   }
 
   public boolean hasEnded() {
-    return exitReason.isDone();
+    return exit.isDone();
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class AttemptTask {
   private final Consumer<Event> listener;
 
   /** The permits of {@code fetchMegabytes} that it must release. */
-  private int heldFetchPermits;
+  private final AtomicInteger heldFetchPermits = new AtomicInteger();
 
   private boolean isCancelled;
   private volatile @Nullable RunnableBatch fetchingBatch;
@@ -66,7 +67,7 @@ final class AttemptTask {
 
   /** Lets the attempt fetch before those that arrive later. Call it before {@link #runAttempt}. */
   void reserveFetchPermits() {
-    heldFetchPermits = resources.reserveFetchPermits();
+    heldFetchPermits.set(resources.reserveFetchPermits());
   }
 
   /** Returns the bytes that the attempt has written, if it holds a slot. */
@@ -187,9 +188,9 @@ final class AttemptTask {
 
   private void fetchInput(RunnableBatch batch) {
     int fetchPermits = getFetchPermits(batch);
-    if (fetchPermits > 0 && heldFetchPermits == 0) {
+    if (fetchPermits > 0 && heldFetchPermits.get() == 0) {
       awaitCancellably(() -> resources.fetchMegabytes().acquire(fetchPermits));
-      heldFetchPermits = fetchPermits;
+      heldFetchPermits.set(fetchPermits);
     }
     fetchingBatch = batch;
     batch.fetchInput();
@@ -197,11 +198,9 @@ final class AttemptTask {
     releaseFetchPermits();
   }
 
-  private void releaseFetchPermits() {
-    if (heldFetchPermits > 0) {
-      resources.fetchMegabytes().release(heldFetchPermits);
-      heldFetchPermits = 0;
-    }
+  /** Lets other attempts fetch. Thread-safe and idempotent. */
+  void releaseFetchPermits() {
+    resources.fetchMegabytes().release(heldFetchPermits.getAndSet(0));
   }
 
   /** Computes in a slot, and returns the upload permits that it acquired. */

@@ -40,6 +40,14 @@ final class LocalExecutor implements AttemptExecutor {
     resources = WorkerResources.of(environment, settings);
     ThreadPools.scheduleRepeatedly(
         releaserThread, RELEASE_INTERVAL, () -> resources.runners().releaseIdleRunners(false));
+    ThreadPools.scheduleRepeatedly(releaserThread, RELEASE_INTERVAL, this::releaseFilterPermits);
+  }
+
+  /** The query of a join filter can take any time, during which its attempts fetch nothing. */
+  private synchronized void releaseFilterPermits() {
+    tasks.values().stream()
+        .filter(AttemptTask::isEvaluatingJoinFilter)
+        .forEach(AttemptTask::releaseFetchPermits);
   }
 
   /** Starts the engines of the first job in the background. */

@@ -4,16 +4,26 @@ import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.planner.QueryPlanner;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,12 +121,7 @@ class ChildProcessesTest {
     Worker worker = cluster.startWorkerWithProcesses(1);
     client = cluster.createClient();
     assertRunsJob("before_abort");
-    ProcessHandle engineProcess =
-        ProcessHandle.current()
-            .children()
-            .filter(child -> child.info().commandLine().orElse("").contains("EngineProcess"))
-            .findAny()
-            .orElseThrow();
+    ProcessHandle engineProcess = listChildProcesses("EngineProcess").get(0);
     waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
     client.submitJob(
         JobSubmission.of(
@@ -138,12 +143,87 @@ class ChildProcessesTest {
     waitUntil(() -> worker.getStatus().loadedJobCount() == 0);
   }
 
+  @Test
+  void joinFilterDoesNotBlockTheReadsOfAnotherJob(@TempDir Path input) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      for (int index = 0; index < 2; index++) {
+        statement.execute(
+            "COPY (SELECT (hash(range) >> 1)::BIGINT AS id, range AS customer FROM range(400000)) TO '%s/%d.parquet'"
+                .formatted(input, index));
+      }
+    }
+    List<Location> events = List.of(Location.of(input));
+    Assignment endless =
+        openFirstBatch(
+            1,
+            "SELECT id FROM events JOIN (SELECT "
+                + ENDLESS_CALL.formatted("id")
+                + " AS customer FROM customers) USING (customer)",
+            Map.of("events", events, "customers", getInputLocations(1)));
+    Assignment copy = openFirstBatch(2, "FROM events", Map.of("events", events));
+
+    try (Worker worker = new Worker(cluster.createWorkerSettings(1))) {
+      worker
+          .acceptConnection(message -> {})
+          .receiveMessage(new CoordinatorMessage(1, List.of(endless, copy), List.of(), List.of()));
+      waitUntil(() -> worker.getStatus().stagedAttemptCount() == 1);
+
+      assertThat(worker.getStatus().attemptCount()).isEqualTo(1);
+    }
+  }
+
+  private Assignment openFirstBatch(int id, String sql, Map<String, List<Location>> inputs) {
+    JobKey key = new JobKey(cluster.getWarehouse().resolve("table-" + id), "job");
+    Job job =
+        new QueryPlanner(cluster.getEnvironment())
+            .openJob(QueryRequest.of("job", key.table(), sql, inputs).withBatchSizeBytes(0L))
+            .job();
+    PlanKey plan = new PlanKey(key, job.getExecutionId());
+    return new Assignment(id, plan, 0, Assignment.Kind.REGULAR, false, 0, null, false, null);
+  }
+
   private List<Location> getInputLocations(int fileCount) {
     return cluster.createRequest("unused", fileCount).inputs().get("events");
   }
 
   private static Duration getCpuDuration(ProcessHandle process) {
     return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  @Test
+  void requestsThatATimeoutInterruptedRunAgainConcurrently() {
+    cluster.usePlanningProcess(new CallableProcess.Limits(1_000_000_000, Duration.ofHours(1)));
+    cluster.startCoordinator();
+    client = cluster.createClient();
+    List<String> tableNames = List.of("first", "second", "third");
+    tableNames.forEach(
+        name -> client.submitJob(JobSubmission.of(createRequest(name, ENDLESS_CALL, "0"))));
+    waitUntil(() -> countPlanningCalls() == tableNames.size());
+    List<ProcessHandle> processes = listChildProcesses("PlanningProcess");
+
+    client.submitJob(
+        JobSubmission.of(createRequest("limited", ENDLESS_CALL, "0"))
+            .withLimits(new JobLimits(1000L, null)));
+    waitUntil(() -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    waitUntil(() -> !listChildProcesses("PlanningProcess").isEmpty());
+
+    waitUntil(() -> countPlanningCalls() == tableNames.size());
+    assertThat(listChildProcesses("PlanningProcess")).hasSize(1);
+  }
+
+  private static List<ProcessHandle> listChildProcesses(String mainClassName) {
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains(mainClassName))
+        .toList();
+  }
+
+  private static long countPlanningCalls() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Stream::of)
+        .filter(frame -> frame.getMethodName().equals("callHandler"))
+        .count();
   }
 
   @Test
@@ -159,10 +239,6 @@ class ChildProcessesTest {
     waitUntil(outcome::isDone);
 
     assertThatThrownBy(outcome::join).hasMessageContaining("--timeout of 2 s");
-    waitUntil(
-        () ->
-            Thread.getAllStackTraces().values().stream()
-                .flatMap(Stream::of)
-                .noneMatch(frame -> frame.getMethodName().equals("callHandler")));
+    waitUntil(() -> countPlanningCalls() == 0);
   }
 }
