@@ -173,6 +173,12 @@ record JobEntry(
         || stored.optionsHash().equals(StateReconciler.UNKNOWN);
   }
 
+  /** Returns whether {@code stored} has other options, or is open with another plan. */
+  boolean isReplacedBy(JobState stored) {
+    return !hasOptionsOf(stored)
+        || (planId != null && !stored.hasEnded() && !planId.equals(stored.planId()));
+  }
+
   /** Returns the reason for aborting a job that has passed one of its limits. */
   Optional<String> findExceededLimit(long nowMillis, long outputSizeBytes) {
     Long timeoutMillis = limits.timeoutMillis();

@@ -249,7 +249,7 @@ final class JobManager implements JobService {
   private JobProgress describeUnknownSubmission(SubmissionKey key) {
     JobKey job = key.toJobKey();
     return submissions.wasCommitted(key) && outcomes.findState(job).isEmpty()
-        ? JobProgress.ofEmpty(job, JobProgress.Phase.FAILED, ManagedJob.describeDeletion(job))
+        ? JobProgress.ofEmpty(job, JobProgress.Phase.FAILED, OutcomeReader.describeDeletion(job))
         : OutcomeReader.describeAbsence(job);
   }
 
@@ -265,7 +265,7 @@ final class JobManager implements JobService {
     // NOT_RUNNING would make the client create a dropped table again.
     return progress.phase() == JobProgress.Phase.NOT_RUNNING
             && job.getState() == LifecycleState.ENDED
-        ? progress.withPhase(JobProgress.Phase.FAILED, ManagedJob.describeDeletion(job.getKey()))
+        ? progress.withPhase(JobProgress.Phase.FAILED, OutcomeReader.describeDeletion(job.getKey()))
         : progress;
   }
 
@@ -277,7 +277,7 @@ final class JobManager implements JobService {
                 JobProgress.ofEmpty(
                     job.getKey(),
                     JobProgress.Phase.FAILED,
-                    ManagedJob.describeDeletion(job.getKey())));
+                    OutcomeReader.describeDeletion(job.getKey())));
   }
 
   /** Answers a client that asks for whichever job has the id. */

@@ -140,7 +140,7 @@ final class ManagedJob implements StageTracker.Owner {
         () ->
             endIfAborted(
                 entry.findExceededLimit(context.environment().clock().millis(), 0),
-                stored -> state == LifecycleState.LOADING && !isReplacedBy(stored)));
+                stored -> state == LifecycleState.LOADING && !entry.isReplacedBy(stored)));
   }
 
   /** Aborts the stored job if there is a {@code reason}, provided that {@code isOwnState} holds. */
@@ -259,7 +259,7 @@ final class ManagedJob implements StageTracker.Owner {
   private void loadJob() {
     Table table = Table.at(context.environment(), key.table());
     JobState stored = new JobStateMachine(table, key.jobId()).resolveState().state();
-    if (isReplacedBy(stored)) {
+    if (entry.isReplacedBy(stored)) {
       releaseReplacedJob();
     } else if (stored.hasEnded()) {
       endJob(getProgress().withOutcome(stored));
@@ -268,12 +268,6 @@ final class ManagedJob implements StageTracker.Owner {
           new StageTracker(context, entry, Job.load(table, key.jobId(), stored), false, this),
           LifecycleState.RUNNING);
     }
-  }
-
-  private boolean isReplacedBy(JobState stored) {
-    String planId = entry.planId();
-    return !entry.hasOptionsOf(stored)
-        || (planId != null && !stored.hasEnded() && !planId.equals(stored.planId()));
   }
 
   /** A client that still waits resends its submission, which is then compared with that job. */
@@ -329,17 +323,11 @@ final class ManagedJob implements StageTracker.Owner {
     return current.job.getStateMachine().findState().map(JobStateMachine.Observation::state);
   }
 
-  static Failure describeDeletion(JobKey key) {
-    return new Failure(
-        ErrorCode.FAILURE,
-        "The state of job '" + key.jobId() + "' was deleted from " + key.table());
-  }
-
   /** Returns whether the job has ended or restarted in the store, and then follows it. */
   private boolean followStoredState(StageTracker current) {
     JobState stored = findStoredState(current).orElse(null);
     if (stored == null) {
-      endWithFailure(describeDeletion(key));
+      endWithFailure(OutcomeReader.describeDeletion(key));
     } else if (!entry.hasOptionsOf(stored)) {
       releaseReplacedJob();
     } else if (stored.hasEnded()) {

@@ -39,6 +39,12 @@ record OutcomeReader(Environment environment) {
                 + " is not running on this cluster. To start or resume it, use 'stagewrite run' with this --job-id"));
   }
 
+  static Failure describeDeletion(JobKey key) {
+    return new Failure(
+        ErrorCode.FAILURE,
+        "The state of job '" + key.jobId() + "' was deleted from " + key.table());
+  }
+
   /** Returns the outcome of the stored job, whichever submission it belongs to. */
   JobProgress readJobOutcome(JobKey key) {
     JobProgress absent = describeAbsence(key);
