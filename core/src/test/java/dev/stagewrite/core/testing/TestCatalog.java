@@ -1,6 +1,7 @@
 package dev.stagewrite.core.testing;
 
 import dev.stagewrite.core.storage.Location;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,12 +57,17 @@ public final class TestCatalog implements AutoCloseable {
     Location warehouse =
         arguments.length > 1 ? Location.parse(arguments[1]) : Location.of(directory);
     try (TestCatalog catalog = new TestCatalog(warehouse)) {
-      Files.write(
-          directory.resolve("catalogs.properties"),
-          catalog.getProperties().entrySet().stream().map(Object::toString).toList());
+      catalog.writeProperties(directory);
       System.out.println(catalog.server.getURI());
       System.in.readAllBytes();
     }
+  }
+
+  /** Writes {@code catalogs.properties} in {@code directory}, and returns that file. */
+  public Path writeProperties(Path directory) throws IOException {
+    return Files.write(
+        directory.resolve("catalogs.properties"),
+        getProperties().entrySet().stream().map(Object::toString).toList());
   }
 
   /** Returns the configuration of this catalog under the name {@code lake}. */

@@ -7,7 +7,9 @@ import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.store.s3.FaultSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,10 +63,9 @@ class PromisesTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path historyFile = directory.resolve("history.jsonl");
     ClusterSize size = new ClusterSize(3, 2, 3, 2);
-    try (LocalCluster processes =
-        Boolean.getBoolean("stagewrite.tls")
-            ? TlsSetup.startCluster(directory, size)
-            : LocalCluster.start(directory, size)) {
+    try (TestCatalog catalog = new TestCatalog(Location.parse("s3://warehouse/lake"));
+        LocalCluster processes =
+            TlsSetup.startCluster(directory, size, createVariables(directory, catalog))) {
       cluster = processes;
       restoreCluster();
       try (LoadDriver load =
@@ -87,6 +89,17 @@ class PromisesTest {
     assertThat(HistoryChecker.countEvents(events))
         .containsKeys(
             "POINTER rows", "CATALOG rows", "GC succeeded", "EXPIRE succeeded", "TAG succeeded");
+  }
+
+  private static Map<String, String> createVariables(Path directory, TestCatalog catalog)
+      throws Exception {
+    Map<String, String> variables =
+        new HashMap<>(
+            Map.of(Catalogs.FILE_VARIABLE, catalog.writeProperties(directory).toString()));
+    if (Boolean.getBoolean("stagewrite.tls")) {
+      variables.putAll(TlsSetup.createVariables(directory));
+    }
+    return variables;
   }
 
   private List<Fault> chooseFaults() {

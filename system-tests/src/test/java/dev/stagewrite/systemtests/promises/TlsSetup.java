@@ -16,22 +16,30 @@ import javax.net.ssl.SSLContext;
 final class TlsSetup {
   private TlsSetup() {}
 
-  /** Starts a new cluster in which every port speaks only TLS. */
-  static LocalCluster startCluster(Path directory, ClusterSize size) throws Exception {
+  /** Creates a certificate in {@code directory}, and returns the variables that name it. */
+  static Map<String, String> createVariables(Path directory) throws Exception {
     Path certificate = directory.resolve("node.pem");
     Path key = directory.resolve("node.key");
     TestCertificate.writeFiles(certificate, key);
+    return Map.of(
+        "STAGEWRITE_TLS_CA", certificate.toString(),
+        "STAGEWRITE_TLS_CERTIFICATE", certificate.toString(),
+        "STAGEWRITE_TLS_KEY", key.toString());
+  }
+
+  /** Starts a new cluster with {@code extraVariables}. If they name a CA, it speaks only TLS. */
+  static LocalCluster startCluster(
+      Path directory, ClusterSize size, Map<String, String> extraVariables) throws Exception {
     ClusterDescription plain = ClusterDescription.create(directory, size);
     Map<String, String> variables = new TreeMap<>(plain.variables());
-    variables.put("STAGEWRITE_TLS_CA", certificate.toString());
-    variables.put("STAGEWRITE_TLS_CERTIFICATE", certificate.toString());
-    variables.put("STAGEWRITE_TLS_KEY", key.toString());
+    variables.putAll(extraVariables);
     Files.writeString(
         directory.resolve("cluster.json"),
         Json.MAPPER
             .writeValueAsString(
                 new ClusterDescription(plain.formatVersion(), plain.nodes(), variables))
-            .replace("http://", "https://"));
+            .replace(
+                "http://", variables.containsKey("STAGEWRITE_TLS_CA") ? "https://" : "http://"));
     // The cluster's admin client takes the default context when it is created.
     SSLContext defaultContext = SSLContext.getDefault();
     SSLContext.setDefault(createClientContext(variables));
