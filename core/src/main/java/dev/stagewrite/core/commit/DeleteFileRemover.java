@@ -22,6 +22,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.util.ContentFileUtil;
+import org.apache.iceberg.util.ScanTaskUtil;
 
 /**
  * Carries another engine's delete manifests into a new version, without the delete files that refer
@@ -30,10 +31,10 @@ import org.apache.iceberg.util.ContentFileUtil;
 record DeleteFileRemover(
     Job job, TableMetadata metadata, int formatVersion, long snapshotId, long sequenceNumber) {
   /** Returns {@code manifest}, or a replacement that it has written. */
-  ManifestDescriptor carryManifest(ManifestFile manifest, Set<String> removedDataFiles) {
+  FileRemover.Result carryManifest(ManifestFile manifest, Set<String> removedDataFiles) {
     ManifestDescriptor original = ManifestDescriptor.of(manifest, manifest.length());
     if (removedDataFiles.isEmpty()) {
-      return original;
+      return new FileRemover.Result(original, 0);
     }
     Table table = job.getTable();
     Predicate<DeleteFile> isRemoved =
@@ -48,7 +49,7 @@ record DeleteFileRemover(
       List<DeleteFile> files = new ArrayList<>();
       reader.forEach(file -> files.add(file.copy()));
       if (files.stream().noneMatch(isRemoved)) {
-        return original;
+        return new FileRemover.Result(original, 0);
       }
       byte[] originalContent = table.getStore().readObject(original.location());
       SnapshotFiles.checkManifest(original, originalContent);
@@ -77,8 +78,10 @@ record DeleteFileRemover(
       }
       byte[] content = AvroHeader.addChecksum(output.toByteArray(), Map.of());
       table.writeFile(location, content);
-      return ManifestDescriptor.of(writer.toManifestFile(), content.length)
-          .assignSnapshot(snapshotId, sequenceNumber);
+      return new FileRemover.Result(
+          ManifestDescriptor.of(writer.toManifestFile(), content.length)
+              .assignSnapshot(snapshotId, sequenceNumber),
+          files.stream().filter(isRemoved).mapToLong(ScanTaskUtil::contentSizeInBytes).sum());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

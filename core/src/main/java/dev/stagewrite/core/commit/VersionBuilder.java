@@ -98,7 +98,7 @@ final class VersionBuilder {
         parent != null
             ? Long.valueOf(parent.snapshotId())
             : table.isInCatalog() ? Long.valueOf(snapshotId ^ 1) : null;
-    List<ManifestDescriptor> deleteManifests =
+    List<FileRemover.Result> deleteRewrites =
         table
             .getEnvironment()
             .parallelism()
@@ -112,18 +112,18 @@ final class VersionBuilder {
                             snapshotId,
                             version)
                         .carryManifest(manifest, remover.getRemovedFiles()));
+    List<ManifestDescriptor> deleteManifests =
+        deleteRewrites.stream().map(FileRemover.Result::manifest).toList();
     if (parent != null && table.isInCatalog()) {
       checkInheritedPaths(
           table, parent, snapshotId, Stream.concat(manifests.stream(), deleteManifests.stream()));
     }
+    long deletedSizeBytes =
+        Stream.concat(rewrites.stream(), deleteRewrites.stream())
+            .mapToLong(FileRemover.Result::deletedSizeBytes)
+            .sum();
     Map<String, String> summary =
-        summarizeVersion(
-            job,
-            result,
-            parent,
-            manifests,
-            rewrites.stream().mapToLong(FileRemover.Result::deletedSizeBytes).sum());
-
+        summarizeVersion(job, result, parent, manifests, deletedSizeBytes);
     summarizeDeleteFiles(deleteManifests, summary);
 
     Location manifestList = nameManifestList(job, snapshotId);
@@ -274,7 +274,9 @@ final class VersionBuilder {
       putNumber.accept("removed-files-size", deletedSizeBytes);
     }
     String parentSizeBytes = parent == null ? "0" : parent.summary().get("total-files-size");
-    if (parentSizeBytes != null) {
+    if (job.getPlan().mode() == WriteMode.OVERWRITE) {
+      putNumber.accept("total-files-size", result.sizeBytes());
+    } else if (parentSizeBytes != null) {
       putNumber.accept(
           "total-files-size",
           Long.parseLong(parentSizeBytes) + result.sizeBytes() - deletedSizeBytes);

@@ -78,6 +78,14 @@ public final class JobStateMachine {
         : Optional.empty();
   }
 
+  /** Returns {@code state} as COMMITTED, if the job committed while its table had another name. */
+  public Optional<JobState> findCommitUnderOtherName(JobState state, Optional<TableHead> head) {
+    return head.filter(found -> StateReconciler.belongsToTable(state, head))
+        .flatMap(this::findOutcomeUnderOtherName)
+        .map(found -> found.state().result())
+        .map(result -> state.toCommitted(result, requireNonNull(state.tableUuid())));
+  }
+
   private Optional<Observation> findStoredState(Location key) {
     return table
         .getStore()
@@ -165,12 +173,7 @@ public final class JobStateMachine {
       }
       JobState state = current.state();
       writeState(
-          current,
-          head.filter(found -> StateReconciler.belongsToTable(state, head))
-              .flatMap(this::findOutcomeUnderOtherName)
-              .map(found -> found.state().result())
-              .map(result -> state.toCommitted(result, requireNonNull(state.tableUuid())))
-              .orElseGet(() -> state.toAborted(reason)));
+          current, findCommitUnderOtherName(state, head).orElseGet(() -> state.toAborted(reason)));
     }
   }
 }

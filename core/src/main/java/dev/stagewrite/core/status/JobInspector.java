@@ -99,11 +99,12 @@ public final class JobInspector {
     return new JobStateMachine(table, jobId).readState().state();
   }
 
-  private static JobState inferState(String jobId, JobState state, Optional<TableHead> head) {
+  private JobState inferState(String jobId, JobState state, Optional<TableHead> head) {
     return state.hasEnded()
         ? state
         : head.filter(found -> found.hasPublished(jobId))
             .map(found -> state.toCommitted(CommitResult.of(found, jobId), found.metadata().uuid()))
+            .or(() -> new JobStateMachine(table, jobId).findCommitUnderOtherName(state, head))
             .orElse(state);
   }
 

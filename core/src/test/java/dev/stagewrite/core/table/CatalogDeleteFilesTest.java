@@ -28,6 +28,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Jobs on a catalog table to which another engine has added delete files. */
 class CatalogDeleteFilesTest {
@@ -88,6 +90,24 @@ class CatalogDeleteFilesTest {
     assertThat(fixture.readRows()).containsExactly("b");
     assertThat(fixture.loadIcebergTable().currentSnapshot().summary())
         .containsEntry("total-delete-files", "0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMPACT", "OVERWRITE"})
+  void totalSizeExcludesRemovedDeleteFiles(WriteMode mode) {
+    Job base = fixture.stageJob("base", APPEND, "a", "b");
+    new Committer(base).commitJob();
+    Location first = base.findFragment(0, null).orElseThrow().files().get(0).location();
+    engine.addDeleteFile(first);
+    if (mode == WriteMode.COMPACT) {
+      stageCompaction("job", first).commitJob();
+    } else {
+      fixture.commitJob("job", mode, "c");
+    }
+    assertThat(fixture.loadIcebergTable().newScan().planFiles())
+        .singleElement()
+        .extracting(task -> String.valueOf(task.file().fileSizeInBytes()))
+        .isEqualTo(fixture.loadIcebergTable().currentSnapshot().summary().get("total-files-size"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.testing.TestCatalog;
@@ -85,6 +86,11 @@ class CatalogJobIdTest {
     catalog.backend.renameTable(CHARGES, INVOICES);
     engine.expireVersion(result.version());
 
+    JobInspector inspector = new JobInspector(openTable(INVOICES));
+    assertThat(inspector.summarizeJob("job").version()).isEqualTo(result.version());
+    assertThat(inspector.listJobs())
+        .extracting(JobSummary::status)
+        .containsOnly(JobSummary.Status.COMMITTED);
     assertThat(new JobStateMachine(openTable(INVOICES), "job").abortJob("test").result())
         .isEqualTo(result);
   }

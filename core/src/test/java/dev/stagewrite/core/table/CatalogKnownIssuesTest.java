@@ -7,10 +7,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
+import java.util.List;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +67,44 @@ class CatalogKnownIssuesTest {
     Throwable refusal = catchThrowable(committer::commitJob);
 
     expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void fileThatIsDeletedDuringCommitIsNotPublished() {
+    Job job = fixture.stageJob("job", APPEND, "b");
+    Location file = job.findFragment(0, null).orElseThrow().files().get(0).location();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            fixture.store.deleteObjects(List.of(file));
+          }
+          return handler.get();
+        };
+    Throwable refusal = catchThrowable(new Committer(job)::commitJob);
+
+    assertThat(fixture.store.headObject(file)).isEmpty();
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void nameMappingFindsRetypedColumn() {
+    String property = "schema.name-mapping.default";
+    engine.changeTable(
+        table ->
+            table
+                .updateProperties()
+                .set(property, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit());
+    Schema schema = new Schema(Types.NestedField.optional(1, "amount", Types.StringType.get()));
+    new Committer(fixture.openJob("job", WriteMode.OVERWRITE, schema, 0)).commitJob();
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    Integer mappedId =
+        NameMappingParser.fromJson(metadata.properties().get(property))
+            .asMappedFields()
+            .id("amount");
+    int fieldId = metadata.schema().findField("amount").fieldId();
+
+    expectFailure(() -> assertThat(mappedId).isEqualTo(fieldId));
   }
 
   private static void expectFailure(ThrowingCallable assertion) {
