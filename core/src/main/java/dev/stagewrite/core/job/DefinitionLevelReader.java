@@ -42,7 +42,7 @@ final class DefinitionLevelReader {
    * Reads the chunk whose first page is at {@code offset}. Malformed bytes may throw any exception.
    */
   void readChunk(ColumnMetaData chunk, long offset) throws IOException {
-    InputStream pages = file.slice(offset, file.getSizeBytes() - offset).openStream();
+    InputStream pages = file.slice(offset, chunk.total_compressed_size).openStream();
     long remainingCount = chunk.num_values;
     while (remainingCount > 0) {
       PageHeader header = Util.readPageHeader(pages);
