@@ -1,9 +1,11 @@
 package dev.stagewrite.query.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockFile;
@@ -196,6 +198,37 @@ class BlockRoundTripTest {
               writeRows(sql, sink, rowType, Reproducibility.SAME_ROWS).payload().getSizeBytes()
                   / 5000)
           .isBetween(minimumRowBytes, maximumRowBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"range(n)", "{'a': [range(n)]}", "[{'x': x, 'y': x} FOR x IN range(n // 2)]"})
+  void reportsListThatExceedsTheMemoryLimit(String value) throws IOException {
+    for (int length : List.of(300_000, 3_000_000)) {
+      String sql =
+          "SELECT i, %s AS v FROM (SELECT range AS i, %d AS n FROM range(1))"
+              .formatted(value, length);
+      ExchangeSink sink = createSink(sql, 1);
+      try (RowType writtenType = new RowType(engine, sink.columns());
+          Engine consumer =
+              new Engine(EngineSettings.of(directory, 1).withMemoryLimitBytes(24 << 20));
+          RowType rowType = new RowType(consumer, sink.columns())) {
+        BlockFile file = writeFile(sql, sink, writtenType);
+        BlockScanFunction function = new BlockScanFunction(consumer, 0);
+        Runnable statements =
+            () ->
+                assertThat(
+                        consumer.query(
+                            "SELECT count(v) " + function.formatSelect(), row -> row.getInt(1)))
+                    .containsExactly(1);
+        if (length == 300_000) {
+          function.runWithFile(rowType, file, 1, statements);
+        } else {
+          assertThatThrownBy(() -> function.runWithFile(rowType, file, 1, statements))
+              .hasMessageStartingWith("Out of Memory Error");
+        }
+      }
     }
   }
 

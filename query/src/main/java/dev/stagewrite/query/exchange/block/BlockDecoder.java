@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Fills the chunks of one thread of a scan. */
 final class BlockDecoder implements ChunkFiller, AutoCloseable {
@@ -21,13 +22,18 @@ final class BlockDecoder implements ChunkFiller, AutoCloseable {
   private final CodecContext context = new CodecContext();
   private final BlockOutput block = new BlockOutput();
 
-  BlockDecoder(BlockReader reader, List<ColumnBuffer> columns, List<Integer> projection) {
+  BlockDecoder(
+      BlockReader reader,
+      List<ColumnBuffer> columns,
+      List<Integer> projection,
+      @Nullable AllocationProbe probe) {
     this.vectorIndexes = IntStream.range(0, columns.size()).map(projection::indexOf).toArray();
     if (Arrays.stream(vectorIndexes).filter(index -> index >= 0).count() != projection.size()) {
       throw new IllegalStateException("Cannot return the columns " + projection);
     }
     this.reader = reader;
     this.columns = columns;
+    context.setProbe(probe);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of a {@link BlockFile}. Several threads may fill chunks at once, each with other blocks.
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class BlockReader implements AutoCloseable {
   private final RowType rowType;
   private final List<Integer> projection;
+  private final @Nullable AllocationProbe probe;
   private final DataInputStream stream;
   private final Map<Object, BlockDecoder> decoders = new ConcurrentHashMap<>();
   private long remainingBytes;
@@ -21,7 +23,10 @@ final class BlockReader implements AutoCloseable {
   /** The row count of the block whose header was read; 0 if there is none. */
   private int nextRowCount;
 
-  BlockReader(RowType rowType, BlockFile file, List<Integer> projection) throws IOException {
+  BlockReader(
+      RowType rowType, BlockFile file, List<Integer> projection, @Nullable AllocationProbe probe)
+      throws IOException {
+    this.probe = probe;
     this.rowType = rowType;
     this.projection = projection;
     this.remainingBytes = file.sumSizeBytes();
@@ -31,7 +36,7 @@ final class BlockReader implements AutoCloseable {
   /** Returns the decoder of the thread that {@code threadKey} identifies. */
   BlockDecoder getDecoder(Object threadKey) {
     return decoders.computeIfAbsent(
-        threadKey, unused -> new BlockDecoder(this, rowType.createBuffers(), projection));
+        threadKey, unused -> new BlockDecoder(this, rowType.createBuffers(), projection, probe));
   }
 
   /**

@@ -29,6 +29,9 @@ public final class BlockScanFunction {
   private final Queue<BlockReader> readers = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Binding binding;
 
+  /** Set while the rows have a list. */
+  private volatile @Nullable AllocationProbe probe;
+
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private volatile @Nullable StagewriteException failure;
 
@@ -87,7 +90,7 @@ public final class BlockScanFunction {
     Binding current = requireNonNull(binding);
     List<Integer> projection =
         IntStream.range(0, current.rowType().getLayouts().size()).boxed().toList();
-    ChunkFiller filler = recordFailure(() -> startScan(current, projection));
+    ChunkFiller filler = recordFailure(() -> startScan(current, projection, null));
     while (!engine.isCancelled()) {
       // New vectors have neither the NULLs nor the list elements of the previous chunk.
       List<ByteBuffer> vectors = current.rowType().createVectors();
@@ -104,11 +107,13 @@ public final class BlockScanFunction {
     throw StagewriteException.of(ErrorCode.FAILURE, "The scan of the exchange was cancelled");
   }
 
-  private ChunkFiller startScan(Binding current, List<Integer> projection) throws IOException {
+  private ChunkFiller startScan(
+      Binding current, List<Integer> projection, @Nullable AllocationProbe scanProbe)
+      throws IOException {
     if (current.sortedRows() != null) {
-      return current.sortedRows().startScan(current.rowType(), projection);
+      return current.sortedRows().startScan(current.rowType(), projection, scanProbe);
     }
-    BlockReader reader = new BlockReader(current.rowType(), current.file(), projection);
+    BlockReader reader = new BlockReader(current.rowType(), current.file(), projection, scanProbe);
     readers.add(reader);
     return reader.getDecoder(reader);
   }
@@ -116,12 +121,17 @@ public final class BlockScanFunction {
   private void runWithBinding(Binding next, Runnable statements) {
     binding = next;
     failure = null;
-    try {
+    try (AllocationProbe nextProbe =
+        next.rowType().getLayouts().stream().anyMatch(VectorLayout::containsList)
+            ? new AllocationProbe(engine)
+            : null) {
+      probe = nextProbe;
       statements.run();
     } catch (StagewriteException e) {
       throw Objects.requireNonNullElse(failure, e);
     } finally {
       binding = null;
+      probe = null;
       while (!readers.isEmpty()) {
         readers.remove().close();
       }
@@ -132,8 +142,11 @@ public final class BlockScanFunction {
     try {
       return callback.call();
     } catch (Exception | OutOfMemoryError e) {
+      // The caller recognizes the probe's "Out of Memory Error" by the start of its message.
       StagewriteException exception =
-          new StagewriteException(ErrorCode.FAILURE, "Cannot scan the exchange: " + e, e);
+          e instanceof StagewriteException engineFailure && e.getCause() instanceof SQLException
+              ? engineFailure
+              : new StagewriteException(ErrorCode.FAILURE, "Cannot scan the exchange: " + e, e);
       failure = exception;
       throw exception;
     }
@@ -166,7 +179,7 @@ public final class BlockScanFunction {
                 LongStream.range(0, info.getColumnCount())
                     .mapToObj(index -> (int) info.getColumnIndex(index))
                     .toList();
-            return startScan(current, projection);
+            return startScan(current, projection, probe);
           });
     }
 

@@ -15,6 +15,7 @@ final class CodecContext implements AutoCloseable {
 
   private final BlockOutput text = new BlockOutput();
   private final List<NativeMemory> stringHeaps = new ArrayList<>();
+  private @Nullable AllocationProbe probe;
   private int usedHeapCount;
   private double minimumCompressionRatio = 1;
   private long[] numbers = new long[0];
@@ -43,6 +44,17 @@ final class CodecContext implements AutoCloseable {
 
   void releaseMemory() {
     usedHeapCount = 0;
+  }
+
+  /** {@code probe} is null if the engine's memory limit does not cover the vectors. */
+  void setProbe(@Nullable AllocationProbe probe) {
+    this.probe = probe;
+  }
+
+  void checkAllocation(long sizeBytes) {
+    if (probe != null) {
+      probe.checkAllocation(sizeBytes);
+    }
   }
 
   void setMinimumCompressionRatio(double ratio) {

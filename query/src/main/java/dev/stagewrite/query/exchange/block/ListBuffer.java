@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A list, a map or an array: the lengths, and all elements as one column. */
 final class ListBuffer extends ColumnBuffer {
   private final ColumnBuffer elements;
+  private final long elementBytes;
 
   /** The length of every value of an array; 0 for a list. */
   private final int arrayLength;
@@ -21,8 +22,9 @@ final class ListBuffer extends ColumnBuffer {
   private int[] elementRows = new int[0];
   private int decodedCount;
 
-  ListBuffer(ColumnBuffer elements, int arrayLength) {
-    this.elements = elements;
+  ListBuffer(VectorLayout elementLayout, int arrayLength) {
+    this.elements = elementLayout.createBuffer();
+    this.elementBytes = elementLayout.getRowBytes();
     this.arrayLength = arrayLength;
   }
 
@@ -161,6 +163,9 @@ final class ListBuffer extends ColumnBuffer {
         .callForBuffer(vector, 16L * size)
         .asLongBuffer()
         .put(target, 0, 2 * size);
+    // DuckDB rounds the capacity up to a power of two.
+    context.checkAllocation(
+        elementBytes * Long.highestOneBit(Math.max(0, 2L * elements.getCount() - 1)));
     NativeFunction.LIST_VECTOR_RESERVE.call(vector, (long) elements.getCount());
     NativeFunction.LIST_VECTOR_SET_SIZE.call(vector, (long) elements.getCount());
     elements.fillVector(getElements(vector, 0), elements.getCount(), null, context);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one {@link BlockFile} after another, decoded and sorted on the heap. Each column is
@@ -137,7 +138,9 @@ public final class SortedRows implements AutoCloseable {
   }
 
   /** Starts a scan, on one thread, of the columns in {@code projection}. */
-  ChunkFiller startScan(RowType rowType, List<Integer> projection) {
+  ChunkFiller startScan(
+      RowType rowType, List<Integer> projection, @Nullable AllocationProbe probe) {
+    context.setProbe(probe);
     return new Scan(rowType.createBuffers(), projection);
   }
 

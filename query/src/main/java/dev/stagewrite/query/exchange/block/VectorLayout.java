@@ -99,11 +99,25 @@ record VectorLayout(Kind kind, int size, List<VectorLayout> children) {
         Kind.LIST, arrayLength, List.of(of(ListBuffer.getElements(vector, arrayLength))));
   }
 
+  /** Returns the bytes of a vector for each row, without the elements of lists and long strings. */
+  long getRowBytes() {
+    return switch (kind) {
+      case FIXED_WIDTH -> size;
+      case STRING -> 16;
+      case LIST -> size == 0 ? 16 : size * children.get(0).getRowBytes();
+      case STRUCT -> children.stream().mapToLong(VectorLayout::getRowBytes).sum();
+    };
+  }
+
+  boolean containsList() {
+    return kind == Kind.LIST || children.stream().anyMatch(VectorLayout::containsList);
+  }
+
   ColumnBuffer createBuffer() {
     return switch (kind) {
       case FIXED_WIDTH -> new FixedWidthBuffer(size);
       case STRING -> new StringColumnBuffer();
-      case LIST -> new ListBuffer(children.get(0).createBuffer(), size);
+      case LIST -> new ListBuffer(children.get(0), size);
       case STRUCT -> new StructBuffer(children.stream().map(VectorLayout::createBuffer).toList());
     };
   }
