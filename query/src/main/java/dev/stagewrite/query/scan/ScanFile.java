@@ -124,9 +124,11 @@ public final class ScanFile {
       throw new IOException("more than " + MAXIMUM_PAGE_COUNT + " pages");
     }
     PageHeader header = headers.readHeader();
+    // One string may fill the page, whatever its row count.
+    int copyCount = column.isString() ? STRING_COPY_COUNT : 1;
     if (header.getUncompressed_page_size() < 0
         || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
-            > MAXIMUM_BUFFER_BYTES) {
+            > MAXIMUM_BUFFER_BYTES / copyCount) {
       throw new IOException("oversized page in column " + column.getName());
     }
     if (header.isSetData_page_header()) {

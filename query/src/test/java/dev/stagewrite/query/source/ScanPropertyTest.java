@@ -226,6 +226,16 @@ class ScanPropertyTest extends InputTestBase {
   }
 
   @Test
+  void leavesPageThatMayHoldOneHugeStringToDuckDb() throws IOException {
+    fixture.writeParquet(
+        "skewed.parquet",
+        "SELECT if(range = 7, repeat('x', 22000000), range::VARCHAR) AS note FROM range(60000)",
+        "DICTIONARY_SIZE_LIMIT 0",
+        "PARQUET_VERSION v1");
+    assertThat(scanDigest("skewed.parquet", List.of(), "true")).isEmpty();
+  }
+
+  @Test
   void refusesInvalidUtf8() throws IOException {
     for (String prefix : List.of("", "longer than an inline string ")) {
       Path path =
