@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 
@@ -131,13 +132,14 @@ final class PartitionLocality {
                   batch.splits().keySet().stream()
                       .anyMatch(view -> traceColumns(sourceColumns, view).isPresent()));
     }
-    PinnedInput input = Objects.requireNonNull(context.inputs().get(scan.inputName())).allFiles();
+    PlanningInput planningInput = Objects.requireNonNull(context.inputs().get(scan.inputName()));
+    PinnedInput input = planningInput.allFiles();
     Environment environment = context.divider().getEnvironment();
     List<List<BatchValues>> values =
         environment
             .parallelism()
             .map(
-                sampleRuns(splits),
+                sampleSplits(splits, planningInput, lineage.viewColumns().values()),
                 split ->
                     lineage.viewColumns().values().stream()
                         .flatMap(
@@ -157,17 +159,27 @@ final class PartitionLocality {
             && hasFewFiles(lineage.formatQuery(formatPoints(input, lineage, values))));
   }
 
-  /** Consecutive batches show how many partitions neighbours share. */
-  private static List<BatchInput> sampleRuns(List<BatchInput> splits) {
+  /** Consecutive batches show how many partitions neighbours share. The widest may lie between. */
+  private static List<BatchInput> sampleSplits(
+      List<BatchInput> splits, PlanningInput input, Collection<String> columnNames) {
     if (splits.size() <= RUN_COUNT * RUN_LENGTH) {
       return splits;
     }
-    List<BatchInput> sample = new ArrayList<>();
+    Set<Integer> indexes = new TreeSet<>();
     for (int run = 0; run < RUN_COUNT; run++) {
       int start = run * (splits.size() - RUN_LENGTH) / (RUN_COUNT - 1);
-      sample.addAll(splits.subList(start, start + RUN_LENGTH));
+      IntStream.range(start, start + RUN_LENGTH).forEach(indexes::add);
     }
-    return sample;
+    for (Column column : input.allFiles().columns()) {
+      // An Iceberg source would read its manifests again, and return no bounds of another type.
+      if (columnNames.contains(column.name())
+          && (input.allFiles().fieldMapping() == null || column.type().isInteger())) {
+        indexes.addAll(
+            BatchOverlap.findWidestSplits(
+                splits, input.source().readIntegerRanges(column.name()), RUN_LENGTH));
+      }
+    }
+    return indexes.stream().map(splits::get).toList();
   }
 
   /** Returns whether no value lies strictly inside the ranges of three batches. */

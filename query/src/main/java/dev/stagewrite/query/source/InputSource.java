@@ -49,7 +49,7 @@ public interface InputSource {
 
   /**
    * Returns the range of an integer column in each file, as far as it is known without reading a
-   * further footer.
+   * further footer. Parquet files also give the ranges of other types.
    */
   default Function<Location, ValueRange> readIntegerRanges(String columnName) {
     return file -> ValueRange.UNKNOWN;

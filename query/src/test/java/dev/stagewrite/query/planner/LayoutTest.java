@@ -97,6 +97,26 @@ class LayoutTest {
             2, expectedStageCount == 2 ? partitionCount : 2 * (FILE_COUNT + partitionCount));
   }
 
+  @ParameterizedTest
+  @CsvSource({"backfill, 18, 2", "outlier, 16, 1"})
+  void exchangesRowsIfBatchesBetweenTheSampledRunsExceedTheFileBound(
+      String input, int lastWideIndex, int expectedStageCount) throws SQLException {
+    fixture.executeSql(
+        """
+        CREATE TABLE %s AS SELECT i, DATE '2026-01-01' + if(i BETWEEN 16 AND %d, v, i)::INT AS day, day::VARCHAR AS text
+        FROM range(54) files(i), range(54) r(v)"""
+            .formatted(input, lastWideIndex));
+    for (int index = 0; index < 54; index++) {
+      fixture.addFile(
+          input, "%02d.parquet".formatted(index), "FROM " + input + " WHERE i = " + index);
+    }
+    for (String column : List.of("day", "text")) {
+      QueryRequest request =
+          fixture.createRequest("FROM " + input).withPartitionBy(List.of(column));
+      assertThat(runJob(request).stages()).hasSize(expectedStageCount);
+    }
+  }
+
   @Test
   void dividesALargePartitionAmongBatches() {
     QueryRequest request =
