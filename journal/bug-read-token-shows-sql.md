@@ -1,13 +1,13 @@
-# The read token shows each job's SQL
+# The read token showed each job's SQL
 
-**Found by** the developers (models), as a known limit. It is open.
+**Found by** the developers (models), as a known limit.
+
+**Symptom.** A dashboard with the catalog's token and the narrow AWS policy of `docs/deployment.md` could read every job's SQL.
 
 **Cause.** One token opens the catalog, the status page and the profiles.
 
-**Check, from the manual.** The catalog's readers also hold a storage key. On the bundled store, the reader key reads and lists
-`_jobs/<job>/plans/` and `_jobs/<job>/profile`, which hold the same SQL, so the token adds nothing. With the narrower dashboard policy for AWS in
-`docs/deployment.md`, it does show more.
+**Fix.** A profile has an empty `sql` unless the request has the full token. A standby forwards the client's own credential.
 
-**Not fixed.** A fix needs a third credential, or takes the status page from a token for which 0.2.0 documents it.
+**Test.** `StatusPageTest.showsSqlOnlyWithTheFullToken` failed with the SQL in the response. Two tests that read the SQL with the read token now use the full token for it.
 
-**Test.** `known-issues/read_token_shows_job_sql.py`, which is expected to fail.
+**Cost and limits.** A program that read `sql` with the read token needs the full token. An error can still quote a part of a query, and a stored check is a property of its table. The bundled store's reader key reads the stored plans, which hold the SQL.

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import io.vertx.core.Handler;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Authenticator implements Handler<RoutingContext> {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
+  private static final String FULL_TOKEN_KEY = "hasFullToken";
   private static final Set<String> READ_ONLY_OPERATIONS =
       Set.of(
           "/api/v1/progress",
@@ -57,8 +59,10 @@ final class Authenticator implements Handler<RoutingContext> {
         header.startsWith(BEARER_PREFIX)
             ? header.substring(BEARER_PREFIX.length())
             : isPage ? decodePassword(header) : "";
-    if (matchesToken(token, settings.token())
-        || matchesToken(token, settings.secondaryToken())
+    boolean hasFullToken =
+        matchesToken(token, settings.token()) || matchesToken(token, settings.secondaryToken());
+    context.put(FULL_TOKEN_KEY, hasFullToken);
+    if (hasFullToken
         || ((isCatalog || isPage || READ_ONLY_OPERATIONS.contains(path))
             && (matchesToken(token, settings.readToken())
                 || matchesToken(token, settings.secondaryReadToken())))) {
@@ -79,6 +83,13 @@ final class Authenticator implements Handler<RoutingContext> {
           new Failure(
               ErrorCode.INVALID_INPUT, "The node refused the token; check STAGEWRITE_TOKEN"));
     }
+  }
+
+  /** Returns {@code response} without the job's SQL if the request has only the read token. */
+  static Object redactResponse(RoutingContext context, Object response) {
+    return response instanceof JobProfile profile && !context.<Boolean>get(FULL_TOKEN_KEY, false)
+        ? profile.withoutSql()
+        : response;
   }
 
   private static boolean matchesToken(String actual, @Nullable String expected) {

@@ -179,7 +179,10 @@ public final class CoordinatorServer implements AutoCloseable {
               clientThreads.execute(
                   () -> {
                     try {
-                      NodeServer.sendJson(context, 200, operation.apply(body));
+                      NodeServer.sendJson(
+                          context,
+                          200,
+                          Authenticator.redactResponse(context, operation.apply(body)));
                     } catch (RuntimeException e) {
                       NodeServer.sendFailure(context, e);
                     }

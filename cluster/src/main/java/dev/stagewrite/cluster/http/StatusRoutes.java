@@ -58,10 +58,12 @@ final class StatusRoutes {
                 NodeServer.sendJson(
                     context,
                     200,
-                    coordinator.getProfile(
-                        new JobKey(
-                            Location.parse(context.request().getParam("table", "")),
-                            context.request().getParam("jobId", ""))));
+                    Authenticator.redactResponse(
+                        context,
+                        coordinator.getProfile(
+                            new JobKey(
+                                Location.parse(context.request().getParam("table", "")),
+                                context.request().getParam("jobId", "")))));
               } catch (RuntimeException e) {
                 NodeServer.sendFailure(context, e);
               }

@@ -128,7 +128,7 @@ function renderProfile(profile) {
     + `${formatSeconds(profile.durationMillis)} from ${formatTime(profile.submittedAtMillis)} UTC.`);
   setText("failure", profile.failure?.message ?? "");
   setText("bottleneck", `${profile.bottleneck}.`);
-  setText("sql", profile.sql);
+  setText("sql", profile.sql || "Not available. The read token does not show SQL.");
   renderGraph(profile.stages);
   renderStages(profile.stages);
   const slowestBatches = profile.stages.flatMap((stage) => stage.slowestBatches)

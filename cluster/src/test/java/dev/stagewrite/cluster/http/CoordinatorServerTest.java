@@ -262,12 +262,12 @@ class CoordinatorServerTest {
                     job ->
                         job.progress().stagedBatchCount() == 2
                             && !job.schedule().stragglers().isEmpty()));
-    String page = renderPage(browser.get(), "/");
-    String jobPage =
-        renderPage(
-            browser.get(),
-            "/job?jobId=second-job&table="
-                + URLEncoder.encode(cluster.getWarehouse().resolve(tableName).uri(), UTF_8));
+    String page = renderPage(browser.get(), READ_TOKEN, "/");
+    String jobPath =
+        "/job?jobId=second-job&table="
+            + URLEncoder.encode(cluster.getWarehouse().resolve(tableName).uri(), UTF_8);
+    String jobPage = renderPage(browser.get(), READ_TOKEN, jobPath);
+    String fullJobPage = renderPage(browser.get(), TOKEN, jobPath);
     isBlocked.set(false);
     assertThat(page)
         .contains(
@@ -284,16 +284,12 @@ class CoordinatorServerTest {
         .doesNotContain("No stragglers", "not up to date", "<b>lines</");
     assertThat(jobPage)
         .contains(
-            "Stage 0: 2/3",
-            "SELECT id FROM events",
-            "002.parquet",
-            "uploading",
-            "Batch 1 of stage 0",
-            "&lt;b&gt;lines")
-        .doesNotContain("not up to date", "NaN", "undefined");
+            "Stage 0: 2/3", "002.parquet", "uploading", "Batch 1 of stage 0", "&lt;b&gt;lines")
+        .doesNotContain("not up to date", "NaN", "undefined", "SELECT id FROM events");
+    assertThat(fullJobPage).contains("SELECT id FROM events");
   }
 
-  private String renderPage(Path browser, String path) throws Exception {
+  private String renderPage(Path browser, String token, String path) throws Exception {
     return runProgram(
         browser.toString(),
         "--headless",
@@ -307,7 +303,7 @@ class CoordinatorServerTest {
         "--user-data-dir=" + directory.resolve("browser"),
         "--virtual-time-budget=1500",
         "--dump-dom",
-        "http://user:" + READ_TOKEN + "@" + cluster.getEndpoints().get(0).getAuthority() + path);
+        "http://user:" + token + "@" + cluster.getEndpoints().get(0).getAuthority() + path);
   }
 
   @ParameterizedTest

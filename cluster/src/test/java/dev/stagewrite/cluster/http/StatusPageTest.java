@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.VersionManager;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -64,6 +67,25 @@ class StatusPageTest {
             new JobSubmission(
                 cluster.createRequest("result", jobId, 1, sql), shouldCommit, InjectedFaults.NONE))
         .join();
+  }
+
+  @Test
+  void showsSqlOnlyWithTheFullToken() {
+    String sql = "SELECT 'confidential' AS label FROM events";
+    runJob("job", sql, true);
+    JobKey key = new JobKey(cluster.getWarehouse().resolve("result"), "job");
+
+    assertThat(fetchProfileFromStandby("job").toString())
+        .contains("COMMITTED")
+        .doesNotContain("confidential");
+    for (URI endpoint : cluster.getEndpoints()) {
+      assertThat(fetchProfile(endpoint, ClusterFixture.READ_TOKEN, key).sql()).isEmpty();
+      assertThat(fetchProfile(endpoint, ClusterFixture.TOKEN, key).sql()).isEqualTo(sql);
+    }
+  }
+
+  private static JobProfile fetchProfile(URI endpoint, String token, JobKey key) {
+    return new CoordinatorClient(new ClusterAccess(List.of(endpoint), token, null)).getProfile(key);
   }
 
   @Test
