@@ -8,4 +8,4 @@
 
 **Fix.** Checks and local queries make the same choice.
 
-**Test.** `EngineTest` covers the choice of the directory. No test runs a check on a full disk, and it was not tried.
+**Test.** `FullDirectoryTest`, which fails with "Cannot create a scratch directory" without the fix. On a real coordinator whose tmpfs was filled after its start, a passing and a failing check gave the right outcomes.

@@ -6,8 +6,8 @@
 
 **Cause.** One token opens the catalog, the status page and the profiles.
 
-**Fix.** A profile has an empty `sql` unless the request has the full token. A standby forwards the client's own credential.
+**Fix.** Unless a request has the full token, `SqlRedactor` empties a profile's `sql`, and cuts DuckDB's excerpt and a check's text and rows from every failure. A standby forwards the client's own credential.
 
-**Test.** `StatusPageTest.showsSqlOnlyWithTheFullToken` failed with the SQL in the response. Two tests that read the SQL with the read token now use the full token for it.
+**Test.** `StatusPageTest.showsSqlOnlyWithTheFullToken` and `omitsSqlFromFailuresForTheReadToken` failed with the SQL in the response. Two tests that read the SQL with the read token now use the full token for it.
 
-**Cost and limits.** A program that read `sql` with the read token needs the full token. An error can still quote a part of a query, and a stored check is a property of its table. The bundled store's reader key reads the stored plans, which hold the SQL.
+**Cost and limits.** A program that read `sql` with the read token needs the full token. An error can still name a column or a value, and a stored check is a property of its table. The bundled store's reader key reads the stored plans, which hold the SQL.

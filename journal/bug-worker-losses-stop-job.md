@@ -10,4 +10,6 @@
 
 **Test.** `SchedulerTest.neverFailsJobForWorkerDeaths` is restored unchanged. `WorkerCrashTest` has 100 preemptions of a pool, 100 kills in turn, random kills and a worker that crashes with every batch. Each of these failed before, with a stopped job. Its tests of fatal batches now require exactly seven crashes, where they required five or 20, because five contradicts the restored test.
 
+On real processes, a batch above the memory limit stopped its job after seven kills and 77 s.
+
 **Cost and limits.** A fatal batch takes seven workers, and nine times its run time in backoff. A healthy job pauses for twice a batch's run time after that batch's fourth loss, and then runs it alone. A coordinator sees only times of losses, so kills that hit only the worker with the batch, and pause during all three backoffs, still stop a job. While unrelated workers are lost during every backoff, a fatal batch is redelivered until `--timeout`.

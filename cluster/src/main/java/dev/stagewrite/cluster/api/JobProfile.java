@@ -115,23 +115,6 @@ public record JobProfile(
         timeline);
   }
 
-  /** Returns a copy with an empty {@code sql}. */
-  public JobProfile withoutSql() {
-    return new JobProfile(
-        key,
-        phase,
-        result,
-        failure,
-        "",
-        submittedAtMillis,
-        durationMillis,
-        planningMillis,
-        commitMillis,
-        bottleneck,
-        stages,
-        timeline);
-  }
-
   /** Reads the profile that a coordinator stored when the job last stopped. */
   public static JobProfile readProfile(Table table, String jobId) {
     new JobStateMachine(table, jobId).readState();

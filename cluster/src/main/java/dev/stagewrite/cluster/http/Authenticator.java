@@ -3,7 +3,6 @@ package dev.stagewrite.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import io.vertx.core.Handler;
@@ -85,11 +84,9 @@ final class Authenticator implements Handler<RoutingContext> {
     }
   }
 
-  /** Returns {@code response} without the job's SQL if the request has only the read token. */
-  static Object redactResponse(RoutingContext context, Object response) {
-    return response instanceof JobProfile profile && !context.<Boolean>get(FULL_TOKEN_KEY, false)
-        ? profile.withoutSql()
-        : response;
+  /** Returns false for a request that passed with the read token. */
+  static boolean hasFullToken(RoutingContext context) {
+    return context.<Boolean>get(FULL_TOKEN_KEY, false);
   }
 
   private static boolean matchesToken(String actual, @Nullable String expected) {

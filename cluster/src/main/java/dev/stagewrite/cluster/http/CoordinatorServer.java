@@ -180,9 +180,7 @@ public final class CoordinatorServer implements AutoCloseable {
                   () -> {
                     try {
                       NodeServer.sendJson(
-                          context,
-                          200,
-                          Authenticator.redactResponse(context, operation.apply(body)));
+                          context, 200, SqlRedactor.redactResponse(context, operation.apply(body)));
                     } catch (RuntimeException e) {
                       NodeServer.sendFailure(context, e);
                     }

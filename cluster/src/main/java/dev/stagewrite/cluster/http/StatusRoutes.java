@@ -58,7 +58,7 @@ final class StatusRoutes {
                 NodeServer.sendJson(
                     context,
                     200,
-                    Authenticator.redactResponse(
+                    SqlRedactor.redactResponse(
                         context,
                         coordinator.getProfile(
                             new JobKey(
@@ -72,7 +72,10 @@ final class StatusRoutes {
     router
         .get("/status.json")
         .blockingHandler(
-            context -> NodeServer.sendJson(context, 200, coordinator.readStatus()), false);
+            context ->
+                NodeServer.sendJson(
+                    context, 200, SqlRedactor.redactResponse(context, coordinator.readStatus())),
+            false);
     router
         .get("/history.json")
         .handler(

@@ -12,6 +12,7 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,35 @@ class StatusPageTest {
       assertThat(fetchProfile(endpoint, ClusterFixture.READ_TOKEN, key).sql()).isEmpty();
       assertThat(fetchProfile(endpoint, ClusterFixture.TOKEN, key).sql()).isEqualTo(sql);
     }
+  }
+
+  @Test
+  void omitsSqlFromFailuresForTheReadToken() {
+    Map<String, QueryRequest> requestsByCause =
+        Map.of(
+            "Could not convert",
+            cluster.createRequest(
+                "result", "cast", 1, "SELECT 'confidential' a, (id || 'x')::INT b FROM events"),
+            "its check returned",
+            cluster
+                .createRequest("result", "check", 1, "FROM events")
+                .withChecks(List.of("SELECT 'confidential' FROM t")));
+    CoordinatorClient reader =
+        new CoordinatorClient(
+            new ClusterAccess(cluster.getEndpoints(), ClusterFixture.READ_TOKEN, null));
+    requestsByCause.forEach(
+        (cause, request) -> {
+          JobSubmission submission = JobSubmission.of(request);
+          assertThatThrownBy(cluster.startJob(submission)::join)
+              .hasMessageContainingAll(cause, "confidential");
+
+          assertThat(
+                  List.of(
+                      fetchProfileFromStandby(request.jobId()).toString(),
+                      fetchDocument(0, "/status.json").toString(),
+                      reader.awaitProgress(submission.toKey()).toString()))
+              .allSatisfy(text -> assertThat(text).contains(cause).doesNotContain("confidential"));
+        });
   }
 
   private static JobProfile fetchProfile(URI endpoint, String token, JobKey key) {

@@ -1,0 +1,33 @@
+package dev.stagewrite.cluster.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.Json;
+import io.vertx.ext.web.RoutingContext;
+import java.util.regex.Pattern;
+
+/** Removes jobs' SQL from the responses to requests that have only the read token. */
+final class SqlRedactor {
+  /** DuckDB's excerpt of a query, or the text and the rows of a check. Both end a message. */
+  private static final Pattern QUOTED_SQL =
+      Pattern.compile("(\\n\\nLINE \\d+| Check): .*", Pattern.DOTALL);
+
+  private SqlRedactor() {}
+
+  /** Empties the {@code sql} of a profile, and shortens the message of every {@code failure}. */
+  static Object redactResponse(RoutingContext context, Object response) {
+    if (Authenticator.hasFullToken(context)) {
+      return response;
+    }
+    ObjectNode document = Json.MAPPER.valueToTree(response);
+    if (document.has("sql")) {
+      document.put("sql", "");
+    }
+    for (JsonNode failure : document.findValues("failure")) {
+      if (failure instanceof ObjectNode object) {
+        object.put("message", QUOTED_SQL.matcher(object.path("message").asText()).replaceFirst(""));
+      }
+    }
+    return document;
+  }
+}
