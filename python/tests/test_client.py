@@ -32,7 +32,8 @@ def test_publishes_once_and_reports_profile_and_history(cluster, client, table, 
         True,
     )
     profile = reader.get_profile(table, "first")
-    assert (profile.sql, profile.result) == (query.sql, first.result)
+    assert (profile.sql, profile.result) == ("", first.result)
+    assert client.get_profile(table, "first").sql == query.sql
     assert profile.stages[-1].row_count == 1000
     assert profile.stages[-1].slowest_batches[0].phase == "STAGED"
     with pytest.raises(stagewrite.AuthenticationError):
