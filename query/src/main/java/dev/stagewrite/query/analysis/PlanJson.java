@@ -56,9 +56,10 @@ public final class PlanJson {
           "DuckDB cannot serialize its plan, as for a BIT or BIGNUM literal; cast a string instead, such as '101'::BIT");
     }
     try {
-      return MAPPER.readTree(text);
+      // A quote inside a string is escaped, so this matches only a folded NaN.
+      return MAPPER.readTree(text.replace("\"value\":NAN", "\"value\":NaN"));
     } catch (JsonProcessingException e) {
-      // The plan is too deep, or has a folded NaN, which DuckDB does not write as JSON.
+      // The plan is too deep.
       return createError("it is too complex to analyze: " + e.getOriginalMessage());
     }
   }

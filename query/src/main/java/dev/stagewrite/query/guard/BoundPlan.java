@@ -1,12 +1,12 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
 import static dev.stagewrite.query.guard.TreeEditor.hasType;
 import static dev.stagewrite.query.guard.TreeEditor.isSameExpression;
 import static dev.stagewrite.query.guard.TreeEditor.listNodes;
 import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.PlanJson;
@@ -29,14 +29,13 @@ final class BoundPlan {
   private static final Pattern BINDING_ERROR_PATTERN =
       Pattern.compile("(?i)binder|catalog|parser|permission");
 
-  /** A plan that DuckDB cannot serialize is needed only if the query has one of these calls. */
-  private static final Pattern TYPED_FUNCTION_PATTERN =
-      Pattern.compile("[+-]|date_add|least|greatest|timezone|min|max|unnest|(list|array)_.*");
-
   private final List<JsonNode> nodes;
 
-  /** Binds {@code sql}, whose tree is {@code query}, over empty tables that it removes again. */
-  BoundPlan(Engine engine, String sql, JsonNode query, Map<String, List<Column>> inputs) {
+  /**
+   * Binds {@code sql} over empty tables that it removes again. Refuses a valid query whose plan
+   * DuckDB cannot serialize, because no guard could check it.
+   */
+  BoundPlan(Engine engine, String sql, Map<String, List<Column>> inputs) {
     JsonNode plan;
     engine.execute("BEGIN");
     try {
@@ -48,9 +47,7 @@ final class BoundPlan {
     } finally {
       engine.execute("ROLLBACK");
     }
-    if (!BINDING_ERROR_PATTERN.matcher(plan.path("error_type").asText()).matches()
-        && listNodes(query).stream()
-            .anyMatch(node -> TYPED_FUNCTION_PATTERN.matcher(getFunctionName(node)).matches())) {
+    if (!BINDING_ERROR_PATTERN.matcher(plan.path("error_type").asText()).matches()) {
       PlanJson.requireSuccess(plan);
     }
     nodes = PlanJson.listObjects(plan);
@@ -59,6 +56,11 @@ final class BoundPlan {
   /** Returns the operators and expressions that satisfy {@code filter}. */
   List<JsonNode> findNodes(Predicate<JsonNode> filter) {
     return nodes.stream().filter(filter).toList();
+  }
+
+  /** Returns the description of the binder's error; a missing node if the query is valid. */
+  JsonNode getError() {
+    return nodes.get(0).path("error").asBoolean() ? nodes.get(0) : MissingNode.getInstance();
   }
 
   /** Returns the node types and column indexes, which no spelling of a name changes. */
@@ -150,6 +152,11 @@ final class BoundPlan {
         .filter(node -> hasType(node, "FUNCTION") || hasType(node, "OPERATOR_CAST"))
         .filter(node -> !callLocations.contains(formatLocation(node)))
         .toList();
+  }
+
+  /** Returns false for an expression that the binder generated. */
+  static boolean hasLocation(JsonNode bound) {
+    return bound.path("query_location").canConvertToInt();
   }
 
   private static String formatLocation(JsonNode node) {

@@ -40,11 +40,13 @@ final class ColumnsExpander {
     trees = new TreeEditor(engine);
     query = trees.parseQuery(sql);
     guardedNodes =
-        new BoundPlan(engine, sql, query, inputs)
+        new BoundPlan(engine, sql, inputs)
             .matchExpressions(
                 query,
                 bound ->
-                    TypedGuards.mayBeDefective(bound) || TruncatingCasts.needsTruncation(bound))
+                    TypedGuards.mayBeDefective(bound)
+                        || JsonKeyGuard.mayMisreadKey(bound)
+                        || TruncatingCasts.needsTruncation(bound))
             .keySet();
   }
 
@@ -139,7 +141,7 @@ final class ColumnsExpander {
     star.remove("rename_list");
     trees.replaceExpression(
         star, "struct_extract_at(struct_pack($1, " + MARKER_FIELD + " := 0), 1)", star);
-    BoundPlan plan = new BoundPlan(engine, trees.formatQuery(query), query, inputs);
+    BoundPlan plan = new BoundPlan(engine, trees.formatQuery(query), inputs);
     star.removeAll().setAll(original);
     List<JsonNode> types =
         new ArrayList<>(

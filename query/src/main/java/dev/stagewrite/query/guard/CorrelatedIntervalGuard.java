@@ -188,7 +188,7 @@ final class CorrelatedIntervalGuard {
   }
 
   private BoundPlan bindQuery() {
-    return new BoundPlan(engine, trees.formatQuery(query), query, inputs);
+    return new BoundPlan(engine, trees.formatQuery(query), inputs);
   }
 
   /** The stars of subqueries and of count(*) do not see the marker. */

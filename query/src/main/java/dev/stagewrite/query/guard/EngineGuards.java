@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.type.SqlType;
-import dev.stagewrite.query.type.SqlTypes;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,25 +40,25 @@ public final class EngineGuards {
    */
   public static String rewriteSql(
       Engine engine, String originalSql, Map<String, List<Column>> inputs) {
-    String sql = ColumnsExpander.rewriteSql(engine, originalSql, inputs);
-    boolean hasNanoseconds =
-        inputs.values().stream()
-            .flatMap(List::stream)
-            .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
+    String sql = prepareSql(engine, originalSql, inputs);
+    boolean hasNanoseconds = NanosecondGuard.hasNanosecondColumn(inputs);
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
-    BoundPlan plan = new BoundPlan(engine, sql, query, inputs);
+    BoundPlan plan = new BoundPlan(engine, sql, inputs);
     if (ChainedCalls.rewriteQuery(trees, query)) {
       return rewriteSql(engine, trees.formatQuery(query) + "\n", inputs);
     }
     PlanRefusals.checkPlan(plan, query);
+    RareTypeRefusals.checkPlan(engine, plan, query);
+    StructUnnestRefusals.checkPlan(plan, query);
     if (new CorrelatedIntervalGuard(engine, query, inputs).rewriteQuery(plan)) {
       sql = trees.formatQuery(query) + "\n";
       query = trees.parseQuery(sql);
-      plan = new BoundPlan(engine, sql, query, inputs);
+      plan = new BoundPlan(engine, sql, inputs);
     }
     NanosecondGuard nanosecondGuard = new NanosecondGuard(trees, plan, query);
     TypedGuards typedGuards = new TypedGuards(trees, plan, query);
+    JsonKeyGuard jsonKeyGuard = new JsonKeyGuard(trees, plan, query);
     ExpressionGuards expressionGuards = new ExpressionGuards(trees, engine.isUtc());
     FunctionGuards functionGuards = new FunctionGuards(trees);
     TableGuards tableGuards = new TableGuards(trees);
@@ -73,6 +72,7 @@ public final class EngineGuards {
     boolean isChanged = false;
     for (ObjectNode node : nodes) {
       isChanged |= typedGuards.rewriteNode(node);
+      isChanged |= jsonKeyGuard.rewriteNode(node);
       isChanged |= hasNanoseconds && nanosecondGuard.rewriteOperands(node);
       isChanged |= tableGuards.rewriteNode(node);
       isChanged |= rewriteCall(functionGuards, node);
@@ -90,8 +90,14 @@ public final class EngineGuards {
       return sql;
     }
     String guardedSql = trees.formatQuery(query) + "\n";
-    TypedGuards.refuseRemainingDefects(new BoundPlan(engine, guardedSql, query, inputs));
+    TypedGuards.refuseRemainingDefects(new BoundPlan(engine, guardedSql, inputs));
     return guardedSql;
+  }
+
+  /** Applies the rewrites that every guard with a bound plan depends on. They are idempotent. */
+  static String prepareSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    return ColumnsExpander.rewriteSql(
+        engine, NanosecondOverloads.rewriteSql(engine, sql, inputs), inputs);
   }
 
   /** A window call's frame is rewritten for its new name, and wherever the call was copied to. */

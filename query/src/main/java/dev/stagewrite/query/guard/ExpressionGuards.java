@@ -18,8 +18,9 @@ final class ExpressionGuards {
   private static final String HOUR_PARTS = "h|hrs?|hours?";
   private static final String MINUTE_PARTS = "m|mins?|minutes?";
   private static final String SECOND_PARTS = "epoch|[mu]?s(ec(ond)?s?)?|(milli|micro)seconds?";
+  private static final String QUARTER_PARTS = "quarters?";
   private static final String DATE_PARTS =
-      "d|days?|dayof(week|month|year)|(iso)?dow|doy|weekday|julian|jd|w|weeks?|weekofyear|yearweek|mons?|months?|quarters?|y|yrs?|years?";
+      "d|days?|dayof(week|month|year)|(iso)?dow|doy|weekday|julian|jd|w|weeks?|weekofyear|yearweek|mons?|months?|y|yrs?|years?";
 
   private final TreeEditor trees;
   private final boolean isUtc;
@@ -35,7 +36,7 @@ final class ExpressionGuards {
     if (isCall(node, "date_trunc", "datetrunc") && arguments.size() == 2) {
       return rewriteTruncation(node, arguments.get(0), arguments.get(1));
     }
-    if (isCall(node, "date_diff", "datediff") && arguments.size() == 3 && !isUtc) {
+    if (isCall(node, "date_diff", "datediff") && arguments.size() == 3) {
       return rewriteDifference(node, arguments.get(0), arguments.get(1), arguments.get(2));
     }
     // A filter on the cast becomes a range of 24 hours on the column, but a day can have 25.
@@ -68,21 +69,27 @@ final class ExpressionGuards {
         && trees.replaceExpression(node, "date_trunc($1, cast_to_type($2, $3))", part, value, node);
   }
 
-  /** DuckDB truncates both arguments, which fails in a repeated hour and at a skipped midnight. */
+  /**
+   * DuckDB truncates both arguments, which fails in a repeated hour and at a skipped midnight. It
+   * rounds the number of a quarter before the year 1 toward zero.
+   */
   private boolean rewriteDifference(ObjectNode node, JsonNode part, JsonNode start, JsonNode end) {
+    Map<String, String> templatesByPattern = new TreeMap<>();
+    templatesByPattern.put(
+        QUARTER_PARTS,
+        "date_diff('year', $2::DATE, $3::DATE) * 4 + quarter($3::DATE) - quarter($2::DATE)");
+    if (!isUtc) {
+      templatesByPattern.put(
+          HOUR_PARTS,
+          "(date_diff('second', $2, $3) + (minute($2) - minute($3)) * 60 + second($2) - second($3)) // 3600");
+      templatesByPattern.put(DATE_PARTS, "date_diff($1, $2::DATE, $3::DATE)");
+    }
     // Gives a string literal the type of the other argument.
     String commonType = "CASE WHEN true THEN $1 ELSE $2 END";
-    return mayMatchPart(part, HOUR_PARTS + "|" + DATE_PARTS)
+    return mayMatchPart(part, String.join("|", templatesByPattern.keySet()))
         && trees.replaceExpression(
             node,
-            formatChoice(
-                part,
-                Map.of(
-                    HOUR_PARTS,
-                    "(date_diff('second', $2, $3) + (minute($2) - minute($3)) * 60 + second($2) - second($3)) // 3600",
-                    DATE_PARTS,
-                    "date_diff($1, $2::DATE, $3::DATE)"),
-                "date_diff($1, $2, $3)"),
+            formatChoice(part, templatesByPattern, "date_diff($1, $2, $3)"),
             part,
             trees.createExpression(commonType, start, end),
             trees.createExpression(commonType, end, start));

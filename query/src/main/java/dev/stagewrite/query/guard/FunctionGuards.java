@@ -44,6 +44,7 @@ final class FunctionGuards {
       case "quantile", "quantile_cont", "quantile_disc" -> rewriteOrderedQuantile(node);
       case "approx_quantile" -> rewriteApproximateQuantile(node);
       case "count", "count_star" -> rewriteFilteredCount(node);
+      case "json_merge_patch" -> rewriteMergePatch(node);
       case "regexp_matches" -> rewritePattern(node);
       // The fields of an element that is out of range keep the values of another.
       case "list_select", "array_select", "list_where", "array_where" ->
@@ -57,6 +58,23 @@ final class FunctionGuards {
         yield false;
       }
     };
+  }
+
+  /** DuckDB keeps the nulls of a patch if the target is no object, contrary to RFC 7396. */
+  private boolean rewriteMergePatch(ObjectNode node) {
+    List<JsonNode> arguments = listArguments(node);
+    if (arguments.size() < 2 || node.findValuesAsText("type").contains("OPERATOR_UNPACK")) {
+      return false;
+    }
+    JsonNode result = arguments.get(0);
+    for (JsonNode patch : arguments.subList(1, arguments.size())) {
+      result =
+          trees.createExpression(
+              "json_merge_patch(list_transform([$1::JSON], lambda stagewrite_target: CASE WHEN json_type(stagewrite_target) <> 'OBJECT' THEN '{}'::JSON ELSE stagewrite_target END)[1], $2)",
+              result,
+              patch);
+    }
+    return trees.replaceExpression(node, "$1", result);
   }
 
   /** As a window function, count(*) tests its filter for each row of each frame. */

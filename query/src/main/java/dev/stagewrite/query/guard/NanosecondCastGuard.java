@@ -38,7 +38,7 @@ public final class NanosecondCastGuard {
   public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
     return castLocalValues(
         engine,
-        TruncatingCasts.rewriteSql(engine, ColumnsExpander.rewriteSql(engine, sql, inputs), inputs),
+        TruncatingCasts.rewriteSql(engine, EngineGuards.prepareSql(engine, sql, inputs), inputs),
         inputs);
   }
 

@@ -66,7 +66,7 @@ final class NanosecondConversions {
   }
 
   /** An infinite timestamp has no epoch. */
-  private static String formatScalar(String value, String typeId) {
+  static String formatScalar(String value, String typeId) {
     if (typeId.equals("TIME_NS")) {
       return "left(" + value + "::VARCHAR, 15)::TIME";
     }

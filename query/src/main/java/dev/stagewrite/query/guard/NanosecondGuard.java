@@ -2,9 +2,12 @@ package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.type.SqlTypes;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -64,7 +67,13 @@ final class NanosecondGuard {
         && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches();
   }
 
-  private static boolean isDateFunction(JsonNode node) {
+  static boolean hasNanosecondColumn(Map<String, List<Column>> inputs) {
+    return inputs.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
+  }
+
+  static boolean isDateFunction(JsonNode node) {
     return FUNCTION_PATTERN.matcher(TreeEditor.getFunctionName(node)).matches();
   }
 

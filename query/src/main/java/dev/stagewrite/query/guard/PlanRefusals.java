@@ -16,6 +16,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.PlanJson;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class PlanRefusals {
   /** Every decimal of this many digits has its own DOUBLE. */
   private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  private static final Map<String, String> NORMALIZERS_BY_COLLATION =
+      Map.of("nocase", "lower", "noaccent", "strip_accents", "nfc", "nfc_normalize");
 
   private PlanRefusals() {}
 
@@ -58,7 +63,7 @@ final class PlanRefusals {
   private static void checkRareTypes(BoundPlan plan) {
     refuseNodes(
         plan,
-        node -> isBoundCall(node, "prefix|suffix|ends_with") && hasCollatedOperand(node),
+        node -> isBoundCall(node, "prefix|suffix|ends_with") && ignoresCollation(node),
         "DuckDB ignores COLLATE in prefix(), suffix() and ends_with(). Apply lower() or strip_accents() to both arguments instead");
     refuseNodes(
         plan,
@@ -82,6 +87,36 @@ final class PlanRefusals {
                     .at("/type_info/collation")
                     .asText()
                     .matches("(?i).*(nocase|noaccent|nfc).*"));
+  }
+
+  /** The collation makes no difference if each operand is already in its normal form. */
+  private static boolean ignoresCollation(JsonNode call) {
+    String collations =
+        call.path("children")
+            .valueStream()
+            .map(operand -> getResultType(operand).at("/type_info/collation").asText())
+            .collect(Collectors.joining("."))
+            .toLowerCase(Locale.ROOT);
+    return NORMALIZERS_BY_COLLATION.entrySet().stream()
+        .filter(entry -> collations.contains(entry.getKey()))
+        .anyMatch(
+            entry ->
+                !call.path("children")
+                    .valueStream()
+                    .allMatch(operand -> isNormalized(operand, entry.getValue())));
+  }
+
+  private static boolean isNormalized(JsonNode text, String normalizer) {
+    if (BoundPlan.isConstant(text)) {
+      String value = BoundPlan.getConstantText(text);
+      return normalizer.equals("lower")
+          ? value.equals(value.toLowerCase(Locale.ROOT))
+          : value.matches("\\p{ASCII}*");
+    }
+    return isBoundCall(text, normalizer)
+        || ((isCast(text, "VARCHAR", "VARCHAR")
+                || isBoundCall(text, String.join("|", NORMALIZERS_BY_COLLATION.values())))
+            && isNormalized(getOperand(text, 0), normalizer));
   }
 
   private static boolean isCast(JsonNode node, String sourceTypeId, String targetTypeId) {
@@ -175,7 +210,7 @@ final class PlanRefusals {
         && getResultType(getOperand(value, 0)).at("/type_info/width").asInt() > DOUBLE_DIGIT_COUNT;
   }
 
-  private static void refuseNodes(BoundPlan plan, Predicate<JsonNode> filter, String message) {
+  static void refuseNodes(BoundPlan plan, Predicate<JsonNode> filter, String message) {
     if (!plan.findNodes(filter).isEmpty()) {
       throw StagewriteException.ofInvalidInput("%s", message);
     }

@@ -46,9 +46,7 @@ public final class TruncatingCasts {
     }
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
-    if (new BoundPlan(engine, sql, query, inputs)
-        .findNodes(TruncatingCasts::needsTruncation)
-        .isEmpty()) {
+    if (new BoundPlan(engine, sql, inputs).findNodes(TruncatingCasts::needsTruncation).isEmpty()) {
       return sql;
     }
     IdentityHashMap<JsonNode, JsonNode> boundCasts = bindCasts(engine, query, inputs);
@@ -97,7 +95,7 @@ public final class TruncatingCasts {
                     cast.path("child")));
     String probeSql = trees.formatQuery(copy);
     ObjectNode probe = trees.parseQuery(probeSql);
-    BoundPlan plan = new BoundPlan(engine, probeSql, probe, inputs);
+    BoundPlan plan = new BoundPlan(engine, probeSql, inputs);
     List<ObjectNode> casts = listCasts(query);
     List<ObjectNode> probeCasts = listCasts(probe);
     if (casts.size() != probeCasts.size()
@@ -166,7 +164,7 @@ public final class TruncatingCasts {
               + SelectStatement.removeTerminator(engine, sql)
               + "\n) stagewrite_row";
       query = new TreeEditor(engine).parseQuery(probeSql);
-      plan = new BoundPlan(engine, probeSql, query, inputs);
+      plan = new BoundPlan(engine, probeSql, inputs);
     } catch (StagewriteException e) {
       // A query that is invalid for the nanosecond types uses them outside a cast.
       return false;

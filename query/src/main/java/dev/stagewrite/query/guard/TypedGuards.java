@@ -62,7 +62,18 @@ final class TypedGuards {
     return isIntervalExtreme(bound)
         || isCompoundShift(bound)
         || mayHaveUtcOffset(bound)
-        || mayHaveExponent(bound);
+        || mayHaveExponent(bound)
+        || isInvertedWrongly(bound);
+  }
+
+  /**
+   * In a comparison with a constant, the optimizer applies the inverse of these to the constant. It
+   * ignores that the cast can be NULL, and that a UHUGEINT can exceed the range of HUGEINT.
+   */
+  private static boolean isInvertedWrongly(JsonNode bound) {
+    return bound.at("/function_data/try_cast").asBoolean()
+        ? getTypeId(bound).equals("TIMESTAMP") && getTypeId(getOperand(bound, 0)).equals("DATE")
+        : isBoundCall(bound, "[-+*]") && getTypeId(bound).equals("UHUGEINT");
   }
 
   /** Spares most constant expressions, such as the items of a long list, from being bound. */
@@ -87,6 +98,9 @@ final class TypedGuards {
       return (unboundOperators.contains(node) && hasCompoundLiteral(node))
           ? rewriteShift(node, getFunctionName(node), 1)
           : rewriteZoneParser(node);
+    }
+    if (isInvertedWrongly(bound)) {
+      return !hasType(node, "COLUMN_REF") && trees.replaceExpression(node, "least($1)", node);
     }
     if (isIntervalExtreme(bound)) {
       return rewriteExtreme(node);
@@ -198,7 +212,7 @@ final class TypedGuards {
   }
 
   /** JSON is VARCHAR with an alias, but has its own casts, which remove the quotes of a string. */
-  private static boolean isText(JsonNode bound) {
+  static boolean isText(JsonNode bound) {
     return getTypeId(bound).equals("VARCHAR")
         && !getResultType(bound).at("/type_info/alias").asText().equals("JSON");
   }

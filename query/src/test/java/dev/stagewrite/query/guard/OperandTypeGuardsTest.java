@@ -56,6 +56,11 @@ class OperandTypeGuardsTest {
           SELECT "n.age(n)" FROM (SELECT n.age(n) FROM e GROUP BY n) => 00:00:00
           SELECT DISTINCT hour(date_trunc('minute', date_trunc('second', date_trunc('second', date_trunc('second', n::TIMESTAMP))))) FROM e => 4
           SELECT DISTINCT hour(coalesce(date_trunc('day', coalesce(date_trunc('day', coalesce(last_day(coalesce(n::DATE, n)), n)), n)), n)) FROM e => 0
+          SELECT DISTINCT z - (z - INTERVAL 1 HOUR), z - ts, n - ts, z.age(z), date_diff('hour', ts, n), z::TIMESTAMP FROM e => 01:00:00|-00:00:00.000001|04:59:59.999999|00:00:00|4|2026-12-31 23:59:59.999999
+          SELECT z - ts, count(*) FROM e GROUP BY z - ts => -00:00:00.000001|2
+          SELECT DISTINCT n > x, n >= x, n < x, n <= x, n = x, n <> x, x < n, n BETWEEN ts AND x FROM (SELECT *, ts + INTERVAL '04:59:59.999999' AS x FROM e) => true|true|false|false|false|true|true|false
+          SELECT DISTINCT m > ts, m >= ts, m < ts, m <= ts, m = ts, m <> ts, ts BETWEEN m AND n FROM (SELECT *, n::DATE::TIMESTAMP_NS AS m FROM e) => false|true|false|true|true|false|true
+          SELECT count(*) FROM e WHERE n > now() - INTERVAL 100 YEAR => 2
           WITH RECURSIVE u AS (SELECT 7 UNION SELECT 8), r(k) AS (SELECT 0 UNION ALL (SELECT k + 1 FROM r WHERE k < 1 LIMIT 1)) FROM r UNION ALL FROM u => 0;1;7;8
           """)
   void returnsExpectedRows(String sql, String expectedRows) {
