@@ -162,7 +162,7 @@ class BoundQueryTest {
 
   @Test
   void readsAllColumnsIfTheOptimizedPlanIsUnreadable() {
-    assertThat(bindQuery("SELECT v FROM e WHERE x <> 'nan'").findColumnsRead().get("e"))
+    assertThat(bindQuery("SELECT v FROM e WHERE k::BIGNUM + 1 > 5").findColumnsRead().get("e"))
         .hasSameSizeAs(INPUTS.get("e"));
   }
 }
