@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -158,7 +159,7 @@ public final class ScratchSpace implements AutoCloseable {
 
   private void deleteSelf() {
     try (lockChannel) {
-      deleteDirectory(directory);
+      deleteDirectory(directory, lockChannel);
     } catch (IOException | UncheckedIOException e) {
       LOGGER.debug("Cannot delete scratch directory {}; the next process will", directory, e);
     }
@@ -192,8 +193,8 @@ public final class ScratchSpace implements AutoCloseable {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 LinkOption.NOFOLLOW_LINKS)) {
-          if (channel.tryLock() != null) {
-            deleteDirectory(root.resolve(name));
+          if (channel.tryLock() != null && channel.size() == 0) {
+            deleteDirectory(root.resolve(name), channel);
           }
         } catch (IOException | UncheckedIOException | OverlappingFileLockException e) {
           LOGGER.debug(
@@ -205,9 +206,14 @@ public final class ScratchSpace implements AutoCloseable {
     }
   }
 
-  private static void deleteDirectory(Path directory) throws IOException {
+  /**
+   * Leaves the unlinked lock file nonempty. Another process may have opened it already, and must
+   * not take its free lock for that of the owner's next directory, which has the same name.
+   */
+  private static void deleteDirectory(Path directory, FileChannel lockChannel) throws IOException {
     ScratchDirectory.deleteRecursively(directory);
     Files.deleteIfExists(getLockPath(directory));
+    lockChannel.write(ByteBuffer.allocate(1));
   }
 
   private static Path getLockPath(Path directory) {
