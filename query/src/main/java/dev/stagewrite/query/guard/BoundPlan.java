@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -36,21 +37,25 @@ final class BoundPlan {
    * DuckDB cannot serialize, because no guard could check it.
    */
   BoundPlan(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    JsonNode plan;
+    JsonNode plan = useEmptyTables(engine, inputs, () -> PlanJson.bindSql(engine, sql));
+    if (!BINDING_ERROR_PATTERN.matcher(plan.path("error_type").asText()).matches()) {
+      PlanJson.requireSuccess(plan);
+    }
+    nodes = PlanJson.listObjects(plan);
+  }
+
+  /** Runs {@code task} while {@code engine} has an empty table for each of {@code inputs}. */
+  static <T> T useEmptyTables(Engine engine, Map<String, List<Column>> inputs, Supplier<T> task) {
     engine.execute("BEGIN");
     try {
       inputs.forEach(
           (name, columns) ->
               engine.execute(
                   "CREATE OR REPLACE TEMPORARY TABLE " + BoundQuery.formatTable(name, columns)));
-      plan = PlanJson.bindSql(engine, sql);
+      return task.get();
     } finally {
       engine.execute("ROLLBACK");
     }
-    if (!BINDING_ERROR_PATTERN.matcher(plan.path("error_type").asText()).matches()) {
-      PlanJson.requireSuccess(plan);
-    }
-    nodes = PlanJson.listObjects(plan);
   }
 
   /** Returns the operators and expressions that satisfy {@code filter}. */

@@ -11,11 +11,13 @@ import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.guard.SummarizeExpander;
 import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.query.source.InputSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Defines the job of an {@link Inspection}. */
 public final class InspectionPlanner {
@@ -37,7 +39,16 @@ public final class InspectionPlanner {
           version, Objects.requireNonNull(request.inspection()), slotCount);
     }
     try (Engine engine = version.getSession().openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
-      String sql = SelectStatement.parse(engine, request.sql()).sql();
+      String expandedSql =
+          SummarizeExpander.rewriteSql(
+              engine,
+              request.sql(),
+              () ->
+                  version.openSources(engine, request.sql(), request.sql()).entrySet().stream()
+                      .collect(
+                          Collectors.toMap(
+                              Map.Entry::getKey, source -> source.getValue().getColumns())));
+      String sql = SelectStatement.parse(engine, expandedSql).sql();
       Map<String, InputSource> sources = version.openSources(engine, sql, request.sql());
       List<Column> columns =
           new LocalQuery(environment, engine, sql, sources).describeResult().columns();
