@@ -5,6 +5,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.EngineVersion;
@@ -114,7 +115,8 @@ public final class BatchRunner implements AutoCloseable {
    */
   public Optional<Fragment> runBatch(int batchIndex, Runnable beforeStaging) {
     try {
-      return runWithRecovery(() -> createBatch(batchIndex), beforeStaging);
+      return DeepQueries.runTask(
+          plan.sql(), () -> runWithRecovery(() -> createBatch(batchIndex), beforeStaging));
     } catch (ExchangeLostException e) {
       if (e.isRecoverable()) {
         throw e;

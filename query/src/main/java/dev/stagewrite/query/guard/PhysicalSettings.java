@@ -20,7 +20,7 @@ public record PhysicalSettings(Set<String> optimizers, long nestedLoopThreshold)
     Set<String> safeOptimizers = CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
     return new PhysicalSettings(
         safeOptimizers,
-        RangeJoinGuard.hasFaultyJoin(PlanJson.explainSql(engine, sql))
+        RangeJoinGuard.countFaultyJoins(PlanJson.explainSql(engine, sql)) > 0
             ? Long.MAX_VALUE
             : Engine.DEFAULT_NESTED_LOOP_THRESHOLD);
   }

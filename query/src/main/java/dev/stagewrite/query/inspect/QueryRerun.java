@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
@@ -12,6 +13,7 @@ import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.PhysicalSettings;
+import dev.stagewrite.query.guard.RangeJoinGuard;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -46,6 +48,10 @@ final class QueryRerun {
           "Job '%s' has mode %s, and no query to run again", job.getId(), mode.getOptionValue());
     }
     QueryPlan plan = QueryPlan.of(job);
+    return DeepQueries.runTask(plan.sql(), () -> runQuery(job, plan, columns));
+  }
+
+  private static RowChecksum runQuery(Job job, QueryPlan plan, List<Column> columns) {
     UnprunedInputs unprunedInputs = new UnprunedInputs(job);
     InputFetcher fetcher =
         new InputFetcher(job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot());
@@ -78,6 +84,8 @@ final class QueryRerun {
         // Only this finds a join key that is repeated in each branch of an OR.
         optimizers.add("expression_rewriter");
       }
+      engine.enableOnlyOptimizers(optimizers);
+      sql = RangeJoinGuard.rewriteSql(engine, sql);
       PhysicalSettings.chooseSettings(engine, sql, optimizers).applySettings(engine);
       return RowChecksum.compute(engine, sql, columns);
     } finally {

@@ -5,6 +5,7 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.guard.PhysicalSettings;
+import dev.stagewrite.query.guard.RangeJoinGuard;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ public record QueryResult(
   static QueryResult read(Engine engine, String sql, List<Column> columns, int rowLimit) {
     String limitedSql =
         "SELECT CAST(COLUMNS(*) AS VARCHAR) "
-            + Sql.formatSubquery(sql)
+            + Sql.formatSubquery(RangeJoinGuard.rewriteSql(engine, sql))
             + " LIMIT "
             + (rowLimit + 1L);
     PhysicalSettings.chooseSettings(engine, limitedSql, Optimizers.ALLOWED).applySettings(engine);

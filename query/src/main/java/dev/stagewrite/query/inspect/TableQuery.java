@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
@@ -102,6 +103,10 @@ public final class TableQuery implements QueryEvaluator {
 
   @Override
   public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+    return DeepQueries.runTask(request.sql(), () -> runOnEngine(request, sizeLimitBytes));
+  }
+
+  private Optional<QueryResult> runOnEngine(QueryRequest request, long sizeLimitBytes) {
     InspectedVersion version = InspectedVersion.of(environment, request);
     Session session = version.getSession();
     // A planning process is killed at twice its heap, so the engine must spill before that.

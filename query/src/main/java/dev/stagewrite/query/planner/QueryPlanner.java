@@ -20,6 +20,7 @@ import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.correction.BaseVersion;
 import dev.stagewrite.query.correction.CorrectionPlanner;
 import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.estimate.InputSampler;
@@ -123,6 +124,11 @@ public final class QueryPlanner {
   }
 
   private JobDefinition defineJob(
+      QueryRequest request, Optional<TableHead> head, InputLocator locator) {
+    return DeepQueries.runTask(request.sql(), () -> planRequest(request, head, locator));
+  }
+
+  private JobDefinition planRequest(
       QueryRequest request, Optional<TableHead> head, InputLocator locator) {
 
     checkInputNames(request);

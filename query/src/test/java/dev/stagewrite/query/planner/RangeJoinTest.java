@@ -2,10 +2,12 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.plan.QueryPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +67,21 @@ class RangeJoinTest extends GuardedQueryTestBase {
     assertTrips(
         "t FULL JOIN " + CLOSURES + " ON " + condition + " WHERE c.low IS NULL AND t.id >= 0",
         false);
+  }
+
+  /** Nested loops would compare 270,000,000,000 pairs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SEMI", "ANTI"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void localQueryFindsTheMatchesWithAnotherJoin(String type) {
+    Table parcels =
+        publishRows(
+            fixture.createRequest("SELECT range AS id, range * 10 AS grams FROM range(900000)"));
+    String sql =
+        "SELECT count(*), min(t.id) FROM t %s JOIN (SELECT range AS band, range * 20 AS low, low + 25 AS high FROM range(300000))"
+            + " ON grams >= low AND grams < high AND id + band > 0";
+    assertThat(queryRows(parcels, sql.formatted(type)))
+        .containsExactly(type.equals("SEMI") ? "600000|1" : "300000|0");
   }
 
   /** A semi-join or anti-join would have to run nested loops, in quadratic time. */
