@@ -8,6 +8,6 @@
 
 **Fix.** `SummarizeExpander` replaces it, in an inspection's job, by the aggregates that DuckDB computes for it.
 
-**Test.** `InspectionJobsTest` compares the job's result with DuckDB's own.
+**Test.** `SummarizeJobTest` compares the job's result with DuckDB's own; without the fix, the statement was refused.
 
 **Open.** A `SUMMARIZE` that reads a CTE of the enclosing query still needs `--local`.

@@ -59,8 +59,6 @@ class InspectionJobsTest {
       for (String sql :
           List.of(
               "SELECT id % 7 AS k, sum(id), to_days(max(id)::INTEGER) AS k FROM result GROUP BY 1 ORDER BY 2 DESC;",
-              "SUMMARIZE SELECT id, nullif(id % 2, 0)::VARCHAR AS \"a b\", DATE '2027-01-01' AS day FROM t WHERE id = 7;",
-              "SELECT column_name, min, max, count FROM (SUMMARIZE t)",
               "SELECT id FROM t GROUP BY id HAVING count(*) > 1",
               "SELECT id, NULL AS nothing FROM t WHERE id > 7")) {
         long attemptCount = worker.getStatus().stagedAttemptCount();
