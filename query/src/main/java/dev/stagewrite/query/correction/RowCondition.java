@@ -153,7 +153,12 @@ public record RowCondition(String sql) {
       String alias = "stagewrite_" + index;
       String storedName = Sql.quoteIdentifier(stored.name());
       aliases.add(alias);
-      storedValues.add("CAST(%s AS %s) AS %s".formatted(alias, stored.type(), storedName));
+      // CAST alone keeps a collation, which the stored value does not have.
+      storedValues.add(
+          (stored.type().containsType(SqlType.VARCHAR::equals)
+                  ? "cast_to_type(CAST(%1$s AS %2$s), NULL::%2$s) AS %3$s"
+                  : "CAST(%s AS %s) AS %s")
+              .formatted(alias, stored.type(), storedName));
       String value = column.type().equals(SqlType.NULL) ? storedName : alias;
       outputs.add(
           (index == checkedIndex

@@ -109,6 +109,23 @@ class CorrectionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"code", "nested.code", "codes[1]"})
+  void conditionIgnoresCollationOfResult(String operand) {
+    Function<String, QueryRequest> createLoad =
+        code ->
+            createRequest(
+                "SELECT code, {'code': code} AS nested, [code] AS codes FROM (SELECT '%s' COLLATE nocase AS code)"
+                    .formatted(code));
+    runJob(createLoad.apply("EUR"));
+    assertThat(runJob(createLoad.apply("EUR").withWhere(operand + " = 'EUR'")).removedRowCount())
+        .isEqualTo(1);
+    assertFailure(
+        () -> runJob(createLoad.apply("eur").withWhere(operand + " = 'EUR'")),
+        ErrorCode.DATA_ERROR,
+        "does not satisfy");
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 1_000_000})
   void upsertReplacesEqualKeysAndAddsOthers(long broadcastLimitBytes) {
     Function<String, QueryRequest> createUpsert =
