@@ -80,7 +80,11 @@ record StateCopier(
     forEachState(
         (jobId, state) -> {
           if (state.result() != null && !targetStates.containsKey(jobId)) {
-            writeState(target.getLayout().getJobState(jobId), state, WriteCondition.IF_ABSENT);
+            // Cleanup of the target can have rebuilt the state meanwhile, without the expiry.
+            writeState(
+                target.getLayout().getJobState(jobId),
+                state,
+                state.isExpired() ? WriteCondition.NONE : WriteCondition.IF_ABSENT);
           }
         });
   }

@@ -45,6 +45,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
@@ -109,6 +110,9 @@ public final class TableCopier {
 
   private CopyReport copyVersions() {
     TableHead previous = target.findHead().orElse(null);
+    if (previous != null) {
+      new PrefixLister(target).awaitFreshListings();
+    }
     Map<String, JobState> targetStates = new TreeMap<>(new JobInspector(target).listStates());
     TableHead head = source.loadHeadOfAnyLocation();
     new PointerHistory(source).checkHead(Optional.of(head));
@@ -123,7 +127,11 @@ public final class TableCopier {
     EvidenceValidator validator = new EvidenceValidator(source, Optional.of(head));
     head = copySnapshots(head, targetStates, validator);
     new PrefixLister(source).awaitFreshListings();
-    Map<String, JobState> states = new JobInspector(source).listStates();
+    Map<String, JobState> states = readSourceStates(head);
+    targetStates.putAll(
+        JobStateMachine.findStates(
+            target,
+            states.keySet().stream().filter(jobId -> !targetStates.containsKey(jobId)).toList()));
     validator.validateTable();
     List<String> skippedJobs = copyPlans(head, states);
     StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
@@ -165,6 +173,13 @@ public final class TableCopier {
         copiedFileCount.get(),
         copiedSizeBytes.get(),
         skippedJobs);
+  }
+
+  /** A listing can omit the state of a retained job that expiry is rewriting. */
+  private Map<String, JobState> readSourceStates(TableHead head) {
+    Set<String> jobIds = new JobInspector(source).listJobIds();
+    head.metadata().snapshots().forEach(snapshot -> jobIds.add(CommitResult.of(snapshot).jobId()));
+    return JobStateMachine.findStates(source, jobIds);
   }
 
   private void checkCopy(List<Snapshot> snapshots) {
@@ -301,11 +316,22 @@ public final class TableCopier {
 
   /** Returns the content of a list or manifest of the target, unless it is missing or corrupt. */
   private Optional<byte[]> findIntactCopy(Location location) {
-    Optional<byte[]> content = target.getStore().getObject(location).map(StoredObject::content);
+    return findUnlessCorrupt(
+        () -> {
+          Optional<byte[]> content =
+              target.getStore().getObject(location).map(StoredObject::content);
+          content.ifPresent(bytes -> AvroHeader.verifyChecksum(location, bytes));
+          return content;
+        });
+  }
+
+  private static <T> Optional<T> findUnlessCorrupt(Supplier<Optional<T>> request) {
     try {
-      content.ifPresent(bytes -> AvroHeader.verifyChecksum(location, bytes));
-      return content;
+      return request.get();
     } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
       return Optional.empty();
     }
   }
@@ -378,13 +404,18 @@ public final class TableCopier {
   }
 
   private boolean isIntactCopy(Location copy, long sizeBytes, @Nullable Integer expectedCrc32c) {
-    return target
-            .getStore()
-            .headObject(copy)
-            .filter(object -> object.sizeBytes() == sizeBytes)
-            .isPresent()
-        && (expectedCrc32c == null
-            || readDataFile(target, copy, sizeBytes).getCrc32c() == expectedCrc32c);
+    return findUnlessCorrupt(
+            () ->
+                target
+                    .getStore()
+                    .headObject(copy)
+                    .filter(object -> object.sizeBytes() == sizeBytes)
+                    .filter(
+                        object ->
+                            expectedCrc32c == null
+                                || readDataFile(target, copy, sizeBytes).getCrc32c()
+                                    == expectedCrc32c))
+        .isPresent();
   }
 
   private static Payload readDataFile(Table table, Location location, long sizeBytes) {

@@ -17,6 +17,8 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.SnapshotChecker;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -408,6 +411,55 @@ class TableCopierTest {
         .isInstanceOf(StagewriteException.class);
     assertFailure(() -> new TableDropper(fixture.table).dropTable(false), ErrorCode.INVALID_INPUT);
     assertThat(fixture.store.getObjects()).containsKey(metadataFile);
+  }
+
+  @Test
+  void stateThatListingsOmitIsCopiedAndUpdated() {
+    Table stale =
+        fixture.openHandle(
+            (operation, location, request) ->
+                operation == Operation.LIST
+                        && location.uri().endsWith("/_states")
+                        && (location.uri().startsWith(BACKUP.uri())
+                            || !fixture.table.loadHead().findSnapshot(1).isEmpty())
+                    ? new ListPage(List.of(), List.of(), null)
+                    : request.get());
+    CommitResult first = fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    TableCopier.copyTable(stale, Table.at(stale.getEnvironment(), BACKUP));
+    assertThat(new JobInspector(openBackup()).listStates()).containsOnlyKeys("first", "second");
+
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    TableCopier.copyTable(stale, Table.at(stale.getEnvironment(), BACKUP));
+
+    assertThat(new JobInspector(openBackup()).findOutcome("first").orElseThrow().result())
+        .isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\.parquet", "/snap-.*\\.avro", "/[-0-9a-f]{36}\\.avro"})
+  void objectThatTargetReportsAsLostIsCopiedAgain(String keyPattern) {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, openBackup());
+    Set<Location> lostObjects = ConcurrentHashMap.newKeySet();
+    fixture.store.getObjects().keySet().stream()
+        .filter(location -> location.uri().matches(BACKUP + ".*" + keyPattern))
+        .forEach(lostObjects::add);
+    assertThat(lostObjects).hasSize(1);
+    Table damaged =
+        fixture.openHandle(
+            (operation, location, request) -> {
+              if (operation == Operation.PUT) {
+                lostObjects.remove(location);
+              } else if (lostObjects.contains(location)) {
+                throw StagewriteException.of(ErrorCode.CORRUPT_DATA, "410 ObjectLost");
+              }
+              return request.get();
+            });
+
+    TableCopier.copyTable(fixture.table, Table.at(damaged.getEnvironment(), BACKUP));
+
+    assertThat(lostObjects).isEmpty();
   }
 
   @Test
