@@ -60,6 +60,10 @@ record SdkErrorResponse(String method, Location location, AwsServiceException ex
     if (getCode().equals("NoSuchUpload") || (status == 409 && method.equals("POST"))) {
       return ErrorCode.CONFLICT;
     }
+    // The store does not implement a configured header, such as that of encryption.
+    if (status == 501 && method.equals("PUT")) {
+      return ErrorCode.INVALID_INPUT;
+    }
     // A response to HEAD has no error code.
     boolean mayHaveExpired =
         getCode().matches("ExpiredToken|TokenRefreshRequired")

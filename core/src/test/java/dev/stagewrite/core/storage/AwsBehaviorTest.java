@@ -317,6 +317,18 @@ class AwsBehaviorTest {
   }
 
   @Test
+  void reportsUnimplementedEncryptionAsInvalidInput() {
+    responder = (request, output) -> output.print(formatError(501, "NotImplemented"));
+    SdkOptions options = SdkOptions.fromVariables(Map.of("STAGEWRITE_S3_ENCRYPTION", "AES256"));
+    try (SdkObjectStore store =
+        new SdkObjectStore(createSettings(Duration.ofMinutes(1)), options)) {
+      assertThatThrownBy(
+              () -> store.putObject(OBJECT, Payload.of(new byte[1]), WriteCondition.NONE))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+    }
+  }
+
+  @Test
   void sendsEncryptionAndRequesterPaysHeaders() {
     responder = (request, output) -> output.print(formatResponse(200, "ETag: 1", ""));
     SdkOptions options =
