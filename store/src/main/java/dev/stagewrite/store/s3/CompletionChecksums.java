@@ -55,6 +55,12 @@ final class CompletionChecksums {
         : partChecksums + " " + objectChecksums + " " + objectSize;
   }
 
+  /** Returns whether {@code object} has the stated size and stores each stated object checksum. */
+  boolean matchesObject(Entry object) {
+    return (objectSize == null || objectSize.equals(Long.toString(object.sizeBytes())))
+        && object.attributes().entrySet().containsAll(objectChecksums.entrySet());
+  }
+
   /** Compares the stated values with {@code sizeBytes} and the checksums of the stored parts. */
   void verifyParts(List<Entry> parts, long sizeBytes) {
     if (objectSize != null

@@ -51,17 +51,26 @@ final class UploadCompletion {
     }
     // The ETag is a function of the upload, its parts and the stated checksums, so a repeated
     // request recognizes its result.
-    etag =
-        "\""
-            + HexFormat.of()
-                .formatHex(
-                    Digest.createMessageDigest("SHA-256")
-                        .digest((etagsByPartKey + checksums.formatValues()).getBytes(UTF_8)),
-                    0,
-                    16)
-            + "-"
-            + etagsByPartKey.size()
-            + "\"";
+    etag = computeEtag(checksums.formatValues());
+  }
+
+  private String computeEtag(String checksumText) {
+    return "\""
+        + HexFormat.of()
+            .formatHex(
+                Digest.createMessageDigest("SHA-256")
+                    .digest((etagsByPartKey + checksumText).getBytes(UTF_8)),
+                0,
+                16)
+        + "-"
+        + etagsByPartKey.size()
+        + "\"";
+  }
+
+  /** The ETags of releases 0.1.0 and 0.2.0 do not cover the stated checksums. */
+  private boolean isResult(Entry object) {
+    return object.etag().equals(etag)
+        || (object.etag().equals(computeEtag("")) && checksums.matchesObject(object));
   }
 
   Future<Response> completeUpload(Buckets buckets) {
@@ -72,23 +81,24 @@ final class UploadCompletion {
                 upload.isPresent()
                     ? assembleObject(upload.get())
                     : Future.failedFuture(Uploads.createMissingUploadException()))
+        .map(etag)
         .recover(
             cause ->
                 store
                     .getEntry(request.getObjectKey())
                     .compose(
                         object ->
-                            object.isPresent() && object.get().etag().equals(etag)
-                                ? Future.succeededFuture()
+                            object.isPresent() && isResult(object.get())
+                                ? Future.succeededFuture(object.get().etag())
                                 : Future.failedFuture(cause)))
-        .compose(unused -> buckets.confirmWrite(request, etag))
+        .compose(objectEtag -> buckets.confirmWrite(request, objectEtag).map(objectEtag))
         .map(
-            unused ->
+            objectEtag ->
                 Response.of(
                     new XmlWriter("CompleteMultipartUploadResult")
                         .addElement("Bucket", request.getBucket())
                         .addElement("Key", request.getKey())
-                        .addElement("ETag", etag)));
+                        .addElement("ETag", objectEtag)));
   }
 
   private Future<Void> assembleObject(Entry upload) {

@@ -90,6 +90,29 @@ class CompletionChecksumsTest extends ServerFixture {
         .isEqualTo(FULL_CHECKSUM);
   }
 
+  /** Releases 0.1.0 and 0.2.0 give each object the ETag of a completion without checksums. */
+  @Test
+  void confirmsRepeatedCompletionOfEarlierRelease() {
+    CompletedPart plainPart = part.toBuilder().checksumCRC32(null).build();
+    completeUpload(request -> request.multipartUpload(upload -> upload.parts(plainPart)));
+    String expectedEtag = client.headObject(request -> request.bucket(BUCKET).key("key")).eTag();
+    assertThat(
+            client
+                .completeMultipartUpload(
+                    request ->
+                        request
+                            .bucket(BUCKET)
+                            .key("key")
+                            .uploadId(uploadId)
+                            .multipartUpload(upload -> upload.parts(part)))
+                .eTag())
+        .isEqualTo(expectedEtag);
+    assertError(
+        404,
+        "NoSuchUpload",
+        () -> completeUpload(request -> request.checksumCRC32(WRONG_CHECKSUM)));
+  }
+
   @Test
   void confirmsRepeatedCompletionOnlyWithEqualChecksum() {
     completeUpload(request -> request.checksumCRC32(COMPOSITE_CHECKSUM + "-1"));
