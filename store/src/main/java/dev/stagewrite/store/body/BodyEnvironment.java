@@ -1,5 +1,6 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.Topology;
@@ -17,4 +18,6 @@ public record BodyEnvironment(
     DataDirectory directory,
     PeerClient client,
     WorkerExecutor readExecutor,
-    WriteQueue writeQueue) {}
+    WriteQueue writeQueue,
+    UploadLimiter uploadLimiter,
+    SegmentLimiter segmentLimiter) {}

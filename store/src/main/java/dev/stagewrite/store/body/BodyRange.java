@@ -18,12 +18,20 @@ public record BodyRange(BodyId body, long offset, long length) {
 
   /** Returns the first segment of this range. */
   BodyRange takeSegment() {
-    return new BodyRange(body, offset, Math.min(length, SEGMENT_BYTES));
+    return takeSegment(SEGMENT_BYTES);
+  }
+
+  BodyRange takeSegment(int segmentBytes) {
+    return new BodyRange(body, offset, Math.min(length, segmentBytes));
   }
 
   /** Returns what follows the first segment; it may have length 0. */
   BodyRange skipSegment() {
-    long skipped = Math.min(length, SEGMENT_BYTES);
+    return skipSegment(SEGMENT_BYTES);
+  }
+
+  BodyRange skipSegment(int segmentBytes) {
+    long skipped = Math.min(length, segmentBytes);
     return new BodyRange(body, offset + skipped, length - skipped);
   }
 

@@ -130,6 +130,13 @@ public final class GroupBodies {
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
+    return environment
+        .uploadLimiter()
+        .admitUpload(() -> receiveAdmittedFile(body, request))
+        .onFailure(failure -> ChunkReceiver.discardBody(request));
+  }
+
+  private Future<Void> receiveAdmittedFile(BodyId body, HttpServerRequest request) {
     BodySink sink = createLocalSink(body, WriteHints.parseHeaders(request.headers()));
     Promise<Void> result = Promise.promise();
     AtomicInteger outstandingCount = new AtomicInteger();
@@ -167,13 +174,7 @@ public final class GroupBodies {
             })
         .onSuccess(result::tryComplete)
         .onFailure(result::tryFail);
-    return result
-        .future()
-        .onFailure(
-            failure -> {
-              sink.abortFile();
-              ChunkReceiver.discardBody(request);
-            });
+    return result.future().onFailure(failure -> sink.abortFile());
   }
 
   /**
@@ -261,24 +262,39 @@ public final class GroupBodies {
   }
 
   private Future<Void> sendSegments(BodyRange range, WriteStream<Buffer> output) {
-    Promise<Void> result = Promise.promise();
-    sendNextSegment(readSegment(range.takeSegment()), range.skipSegment(), output, result);
-    return result.future();
+    return environment
+        .segmentLimiter()
+        .admitRead(
+            range.length(),
+            segmentBytes -> {
+              Promise<Void> result = Promise.promise();
+              sendNextSegment(
+                  readSegment(range.takeSegment(segmentBytes)),
+                  range.skipSegment(segmentBytes),
+                  segmentBytes,
+                  output,
+                  result);
+              return result.future();
+            });
   }
 
   /** Writes {@code segment} while the first segment of {@code remainder} is being read. */
   private void sendNextSegment(
       Future<Buffer> segment,
       BodyRange remainder,
+      int segmentBytes,
       WriteStream<Buffer> output,
       Promise<Void> result) {
     if (remainder.length() == 0) {
       segment.compose(output::end).onComplete(result);
     } else {
-      Future<Buffer> next = readSegment(remainder.takeSegment());
+      Future<Buffer> next = readSegment(remainder.takeSegment(segmentBytes));
       segment
           .compose(output::write)
-          .onSuccess(unused -> sendNextSegment(next, remainder.skipSegment(), output, result))
+          .onSuccess(
+              unused ->
+                  sendNextSegment(
+                      next, remainder.skipSegment(segmentBytes), segmentBytes, output, result))
           .onFailure(result::fail);
     }
   }

@@ -10,8 +10,10 @@ import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.body.SegmentLimiter;
 import dev.stagewrite.store.body.WriteQueue;
 import dev.stagewrite.store.chunk.EventLoops;
+import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerAuthenticator;
@@ -135,7 +137,9 @@ public final class ReplicatedStore implements KeyValueStore {
             directory,
             new PeerClient(vertx, topology, authenticator, PeerPort.DATA),
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
-            writeQueue);
+            writeQueue,
+            UploadLimiter.createPeerLimiter(),
+            new SegmentLimiter());
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()

@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkReceiver;
+import dev.stagewrite.store.chunk.UploadLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -33,14 +34,18 @@ final class S3Handler implements Handler<HttpServerRequest> {
   private String date = "";
 
   S3Handler(
-      KeyValueStore store, S3ServerOptions options, FaultInjector faults, MeterRegistry registry) {
+      KeyValueStore store,
+      S3ServerOptions options,
+      FaultInjector faults,
+      MeterRegistry registry,
+      UploadLimiter uploadLimiter) {
     this.store = store;
     this.faults = faults;
     verifier = new SignatureVerifier(options);
     metrics = new RequestMetrics(registry);
     buckets = new Buckets(store);
     reader = new ObjectReader(store, buckets);
-    writer = new ObjectWriter(store, buckets, faults);
+    writer = new ObjectWriter(store, buckets, faults, uploadLimiter);
     uploads = new Uploads(store);
     placementHeader = new PlacementHeader(store);
   }

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
+import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.peer.PeerServer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -21,14 +22,18 @@ public final class S3Server {
   private static final int IDLE_TIMEOUT_SECONDS = 300;
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
   private static final AtomicInteger SERVER_COUNT = new AtomicInteger();
+  private final UploadLimiter uploadLimiter;
   private volatile int port;
 
-  private S3Server() {}
+  private S3Server(UploadLimiter uploadLimiter) {
+    this.uploadLimiter = uploadLimiter;
+  }
 
   /** Starts the server, and completes once the port is bound. */
   public static Future<S3Server> start(
       Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
-    S3Server server = new S3Server();
+    S3Server server =
+        new S3Server(UploadLimiter.createClientLimiter(store.getPlacement().groupCount() > 1));
     int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);
     AdminHandler admin = new AdminHandler(options, store, registry, faults);
@@ -39,7 +44,8 @@ public final class S3Server {
     Supplier<Deployable> listener =
         () ->
             context -> {
-              S3Handler handler = new S3Handler(store, options, faults, registry);
+              S3Handler handler =
+                  new S3Handler(store, options, faults, registry, server.uploadLimiter);
               return vertx
                   .createHttpServer(createHttpOptions(options))
                   .exceptionHandler(unused -> connectionFailures.increment())

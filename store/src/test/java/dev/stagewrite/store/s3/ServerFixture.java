@@ -45,7 +45,8 @@ abstract class ServerFixture {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   final Vertx vertx = EventLoops.createVertx(8);
   final InMemoryKeyValueStore backend = new InMemoryKeyValueStore();
-  final URI endpoint = URI.create("http://127.0.0.1:" + startServer(VARIABLES));
+  final S3Server server = createServer(VARIABLES, true);
+  final URI endpoint = URI.create("http://127.0.0.1:" + server.getPort());
   final S3Client client =
       buildClient("writer", "writer-secret")
           .overrideConfiguration(
@@ -57,13 +58,16 @@ abstract class ServerFixture {
   }
 
   int startServer(Map<String, String> variables, boolean allowsFaultInjection) {
+    return createServer(variables, allowsFaultInjection).getPort();
+  }
+
+  private S3Server createServer(Map<String, String> variables, boolean allowsFaultInjection) {
     return S3Server.start(
             vertx,
             backend,
             S3ServerOptions.fromVariables("127.0.0.1", 0, allowsFaultInjection, variables),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))
-        .await()
-        .getPort();
+        .await();
   }
 
   @AfterEach

@@ -1,0 +1,65 @@
+package dev.stagewrite.store.replication;
+
+import static dev.stagewrite.store.replication.TestCluster.assertFails;
+import static dev.stagewrite.store.replication.TestCluster.waitUntil;
+import static dev.stagewrite.store.replication.TestCluster.writeValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.store.backend.KeyValueStore.Condition;
+import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tests take a node's permits in place of thousands of other transfers. */
+class TransferLimitTest {
+  private static final byte[] VALUE = TestCluster.createValue(1, 1_000_000);
+  @TempDir Path root;
+
+  @Test
+  void replicasRefuseUploadsBeyondLimit() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      String path = "environment.uploadLimiter.permits";
+      Semaphore permits = cluster.getGroupField(1, 0, path, Semaphore.class);
+      permits.drainPermits();
+      cluster.getGroupField(2, 0, path, Semaphore.class).drainPermits();
+      assertFails(
+          503, cluster.startCall(0, store -> writeValue(store, "key", VALUE, Condition.NONE)));
+
+      permits.release();
+      cluster.putValue(0, "key", VALUE);
+      waitUntil("the permit is released", () -> permits.availablePermits() == 1);
+      waitUntil("node 2 has repaired its copy", () -> cluster.listBodyFiles(2).size() == 1);
+      assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void readsUseSmallSegmentsAndThenFail() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      cluster.startAll();
+      cluster.putValue(0, "key", VALUE);
+      Entry entry = cluster.getEntry(0, "key").orElseThrow();
+      AtomicLong allocatedBytes =
+          cluster.getGroupField(
+              0, 0, "environment.segmentLimiter.allocatedBytes", AtomicLong.class);
+      long limitBytes = Runtime.getRuntime().maxMemory() / 3;
+      for (long otherBytes : List.of(0L, limitBytes - (256 << 10))) {
+        allocatedBytes.set(otherBytes);
+        assertThat(cluster.getRange(0, entry, 7, 900_000))
+            .isEqualTo(Arrays.copyOfRange(VALUE, 7, 900_007));
+        assertThat(allocatedBytes).hasValue(otherBytes);
+      }
+      allocatedBytes.set(limitBytes);
+      assertThatThrownBy(() -> cluster.getValue(0, "key"))
+          .hasMessageContaining("the reads in progress hold");
+    }
+  }
+}
