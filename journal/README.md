@@ -376,4 +376,46 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [timeout-while-planning](bug-timeout-while-planning.md) | `--timeout` had no effect during planning |
 | [underestimated-result-not-sorted](bug-underestimated-result-not-sorted.md) | An underestimated result was not sorted across files |
 | [unmasked-body-replaced](bug-unmasked-body-replaced.md) | The file of another body was served for a body of release 0.1.0 |
+| [airflow-input-replaced-after-staging](bug-airflow-input-replaced-after-staging.md) | A task failed if an input was replaced before its commit |
+| [airflow-kill-during-checks](bug-airflow-kill-during-checks.md) | A task that was killed during its job's checks still published |
+| [airflow-recreated-run](bug-airflow-recreated-run.md) | The overwrite of a recreated run wrote nothing |
+| [airflow-renamed-task](bug-airflow-renamed-task.md) | A renamed task appended again after a clear |
+| [airflow-shifted-item-and-sql](bug-airflow-shifted-item-and-sql.md) | A mapped append doubled an item after its SQL had changed |
+| [allowed-root-directory](bug-allowed-root-directory.md) | `/` as an allowed location allowed nothing |
+| [chained-calls-unguarded](bug-chained-calls-unguarded.md) | Guards missed the first argument of a chained call |
+| [columns-replacement-lost](bug-columns-replacement-lost.md) | An expanded COLUMNS lost its REPLACE |
+| [completion-repeated-across-upgrade](bug-completion-repeated-across-upgrade.md) | A multipart completion that was repeated across an upgrade got 404 |
+| [concurrent-transfers-exhaust-memory](bug-concurrent-transfers-exhaust-memory.md) | Concurrent transfers exhausted a store node's memory |
+| [copy-cannot-replace-lost-object](bug-copy-cannot-replace-lost-object.md) | `copy` stopped at a backup's object that the store had lost |
+| [copy-with-stale-listing](bug-copy-with-stale-listing.md) | A repeated `copy` left a backup that needed `repair` |
+| [correlated-interval-names](bug-correlated-interval-names.md) | The guard of correlated intervals matched references by name |
+| [csv-statistic-words](bug-csv-statistic-words.md) | A CSV row was refused as a total because a later cell read `min` |
+| [deep-sql-crashes-caller](bug-deep-sql-crashes-caller.md) | Deep SQL ended the JVM of a Java caller |
+| [encryption-exit-code](bug-encryption-exit-code.md) | Encryption settings for the bundled store gave exit code 1 |
+| [error-names-file-of-number](bug-error-names-file-of-number.md) | A failed conversion of a number did not name its file |
+| [failure-without-message](bug-failure-without-message.md) | A failure without a message could not be decoded |
+| [full-node-needs-snapshot](bug-full-node-needs-snapshot.md) | A full node that missed tens of thousands of deletes needed a snapshot |
+| [huge-string-in-page](bug-huge-string-in-page.md) | The scan could exhaust the heap on one huge string |
+| [int96-decoding-cost](bug-int96-decoding-cost.md) | `INT96` of other writers than Spark was slow |
+| [join-filter-blocks-reads](bug-join-filter-blocks-reads.md) | A slow join filter blocked the reads of other jobs |
+| [large-list-ends-engine](bug-large-list-ends-engine.md) | A large list in an exchange ended the engine process |
+| [nanosecond-overloads](bug-nanosecond-overloads.md) | Valid SQL over nanoseconds and collated text was refused |
+| [null-below-none-directory](bug-null-below-none-directory.md) | NULLs below `k=None` were refused |
+| [orderly-failovers-suspend-job](bug-orderly-failovers-suspend-job.md) | Orderly failovers suspended a job and delayed its timeout |
+| [python-resend-after-drop](bug-python-resend-after-drop.md) | Python sent the job of a dropped table again |
+| [remaining-engine-defects](bug-remaining-engine-defects.md) | The last listed defects of DuckDB published wrong rows |
+| [required-nested-null](bug-required-nested-null.md) | `FileMetrics.ofParquet` accepted a NULL in a required nested field |
+| [rewrite-nested-damage](bug-rewrite-nested-damage.md) | A rewrite checked few columns of another engine's file, and slowly |
+| [scratch-lock-race](bug-scratch-lock-race.md) | A process deleted the scratch directory of another that was alive |
+| [status-after-rename-and-back](bug-status-after-rename-and-back.md) | `job status` showed a committed job as open |
+| [summarize-large-table](bug-summarize-large-table.md) | SUMMARIZE was refused on a large table |
+| [table-in-foreign-location](bug-table-in-foreign-location.md) | `drop` could delete the metadata of another engine's table |
+| [timeout-delays-other-checks](bug-timeout-delays-other-checks.md) | A timeout in planning made other jobs' checks wait |
+| [total-size-counts-delete-files](bug-total-size-counts-delete-files.md) | `total-files-size` counted removed delete files |
+| [unmasked-body-without-digest](bug-unmasked-body-without-digest.md) | A replaced body of release 0.1.0 was served if no digest could verify it |
+| [unsampled-backfill](bug-unsampled-backfill.md) | A backfill between the sampled batches multiplied files |
+| [where-with-collated-result](bug-where-with-collated-result.md) | `--where` accepted rows that matched only under a collation |
+| [worker-losses-stop-job](bug-worker-losses-stop-job.md) | Preemptions and one crashing worker stopped a healthy job |
+| [document-contradictions](document-contradictions.md) | Contradictions between the documents |
+| [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

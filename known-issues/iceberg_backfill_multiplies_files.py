@@ -1,7 +1,7 @@
 """A partitioned job of over 48 batches can write several times the promised files.
 
-The input follows the partitioning, except for a backfill that lies between the batches
-that PartitionLocality samples. Control: the backfill comes first.
+Its Iceberg input follows the partitioning by date, except for a backfill that lies between
+the batches that PartitionLocality samples. Control: the backfill comes first.
 """
 
 from support.commands import run_checked
@@ -16,21 +16,31 @@ days = iter(range(DAY_COUNT))
 for index in range(FILE_COUNT):
     day = f"(range % {DAY_COUNT})::INT" if index in BACKFILL_INDEXES else next(days)
     write_parquet(
-        directory / f"events/{index:03}.parquet",
+        directory / f"events/{min(index // 20, 2)}/{index:03}.parquet",
         f"SELECT range AS id, DATE '2026-01-01' + {day} AS day FROM range(8000)",
     )
+copy = ("run", "--sql", "FROM events", "--batch-size", 0)
+# Only the order of appends is defined.
+for append_index in range(3):
+    run_checked(
+        *copy,
+        "--table",
+        directory / "imported",
+        "--mode",
+        "append",
+        "--job-id",
+        f"import-{append_index}",
+        "--input",
+        f"events={directory}/events/{append_index}",
+    )
 result = run_checked(
-    "run",
+    *copy,
     "--table",
     directory / "shipments",
     "--input",
-    f"events={directory}/events",
-    "--sql",
-    "FROM events",
+    f"events={directory}/imported",
     "--partition-by",
     "day",
-    "--batch-size",
-    0,
 )
 file_limit = 2 * (FILE_COUNT + DAY_COUNT + 1)
 assert result["fileCount"] <= file_limit, (
