@@ -5,6 +5,7 @@ import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
 import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,6 +206,20 @@ final class CacheRecomputationTest {
     createWriter(keyed, "overwrite").save(dimension.toString());
     createWriter(keyed.join(spark.range(2000), "id"), "overwrite").save(facts.toString());
     assertThat(readTable(spark, facts).except(readTable(spark, dimension)).count()).isZero();
+  }
+
+  /** Expected to fail: these rows have no lineage, and Spark keeps no record of the loss. */
+  @ParameterizedTest
+  @ValueSource(strings = {"collect", "checkpoint"})
+  void publishesOneComputationBehindMaterializedRows(String form) {
+    JavaRDD<Row> base = createFlaggedRows();
+    Dataset<Row> half = toDataFrame(base).where("flag");
+    Dataset<Row> flagged =
+        form.equals("collect")
+            ? spark.createDataFrame(half.collectAsList(), half.schema())
+            : half.localCheckpoint();
+    removePartition(base.id());
+    expectFailure(() -> assertPublished(flagged.union(toDataFrame(base).where("NOT flag"))));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.stagewrite.sparktests;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +18,7 @@ import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Creates Spark sessions, and reads tables with Iceberg's own Spark runtime. */
 final class TestSessions {
@@ -90,6 +93,11 @@ final class TestSessions {
       Thread.interrupted();
     }
     Thread.interrupted();
+  }
+
+  /** Marks the assertion of a known issue. */
+  static void expectFailure(ThrowingCallable assertion) {
+    assertThatThrownBy(assertion).isInstanceOf(AssertionError.class);
   }
 
   static String getMetadataFile(Path table) {

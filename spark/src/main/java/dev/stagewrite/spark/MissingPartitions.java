@@ -24,22 +24,31 @@ final class MissingPartitions {
         && (canHaveOtherTasks(rdd, storedIndexes) || hasOtherDerivedBlocks(rdd, storedIndexes));
   }
 
+  /**
+   * Returns whether a partition is missing, and Spark has dropped stages that may have read it. If
+   * {@link #canBeLost} is false, only a shuffle, a broadcast or a subquery can hold its rows.
+   */
+  static boolean hasUnknownReaders(RDD<?> rdd) {
+    if (CacheLocations.readStoredIndexes(rdd).cardinality() == rdd.getNumPartitions()) {
+      return false;
+    }
+    SchedulerHistory.awaitStatusStore(rdd.sparkContext());
+    return rdd.sparkContext().statusStore().appSummary().numCompletedStages()
+        > SchedulerHistory.listStages(rdd.sparkContext()).size();
+  }
+
   private static boolean canHaveOtherTasks(RDD<?> rdd, BitSet storedIndexes) {
     SchedulerHistory.awaitStatusStore(rdd.sparkContext());
     AppStatusStore store = rdd.sparkContext().statusStore();
     List<StageData> stages = SchedulerHistory.listStages(rdd.sparkContext());
-    boolean hasEvictedStages = store.appSummary().numCompletedStages() > stages.size();
-    return hasEvictedStages
-        || stages.stream()
-            .filter(stage -> stage.rddIds().contains(rdd.id()))
-            .anyMatch(
-                stage ->
-                    stage.shuffleWriteRecords() > 0
-                        || asJava(
-                                store.taskList(
-                                    stage.stageId(), stage.attemptId(), Integer.MAX_VALUE))
-                            .stream()
-                            .anyMatch(task -> !storedIndexes.get(task.partitionId())));
+    return stages.stream()
+        .filter(stage -> stage.rddIds().contains(rdd.id()))
+        .anyMatch(
+            stage ->
+                stage.shuffleWriteRecords() > 0
+                    || asJava(store.taskList(stage.stageId(), stage.attemptId(), Integer.MAX_VALUE))
+                        .stream()
+                        .anyMatch(task -> !storedIndexes.get(task.partitionId())));
   }
 
   /** After {@code coalesce}, a task also reads partitions with other indexes than its own. */

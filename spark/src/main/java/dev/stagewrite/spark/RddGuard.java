@@ -66,11 +66,16 @@ final class RddGuard {
 
     void recordLoss(SparkContext context) {
       for (RDD<?> rdd : asJava(context.getPersistentRDDs()).values()) {
-        rddNames.add(rdd.name());
         if (!CacheLocations.readLocations(rdd).replicaSets().isEmpty()) {
           rddIds.add(rdd.id());
         }
       }
+      recordIntermediateLoss(context);
+    }
+
+    /** Records a loss that can affect only shuffles, broadcasts, subqueries and their readers. */
+    void recordIntermediateLoss(SparkContext context) {
+      asJava(context.getPersistentRDDs()).values().forEach(rdd -> rddNames.add(rdd.name()));
       shuffleIds.addAll(asJava(getTracker().shuffleStatuses()).keySet());
       lastAccumulatorId = AccumulatorContext.newId();
       lastRddId = context.newRddId();
@@ -120,6 +125,8 @@ final class RddGuard {
             || losses.removalCount != removalCount
             || MissingPartitions.canBeLost(rdd)) {
           losses.recordLoss(context);
+        } else if (MissingPartitions.hasUnknownReaders(rdd)) {
+          losses.recordIntermediateLoss(context);
         }
         locations.add(initial);
         rdd.count();
