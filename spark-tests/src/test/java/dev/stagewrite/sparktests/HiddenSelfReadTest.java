@@ -2,17 +2,26 @@ package dev.stagewrite.sparktests;
 
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readMetadataTable;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntConsumer;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.util.CallSite;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HiddenSelfReadTest {
   private static SparkSession spark;
   @TempDir private Path table;
+  @TempDir private Path inputDirectory;
 
   @BeforeAll
   static void startSession(@TempDir Path directory) {
@@ -54,6 +64,13 @@ final class HiddenSelfReadTest {
         "checkpoint",
         "lazyCheckpoint",
         "nestedCheckpoint",
+        "arrowCollect",
+        "broadcastRdd",
+        "broadcastPythonRdd",
+        "pythonRddCollect",
+        "checkpointOfRdd",
+        "collectOfCheckpoint",
+        "collectOfRdd",
         "files",
         "timeTravel"
       })
@@ -65,6 +82,62 @@ final class HiddenSelfReadTest {
     assertThat(readPointer(table)).startsWith("00002");
     overwriteTable(readIndirectly(form));
     assertThat(readTable(spark, table).count()).isEqualTo(2);
+  }
+
+  /** Expected to fail: Spark gets the same calls if the program has a constant in its place. */
+  @Test
+  void keepsALaterAppendAfterAReadIntoALiteral() {
+    long rowCount = readTable(spark, table).collectAsList().size();
+    appendId(1);
+    Throwable refusal = catchThrowable(() -> overwriteTable(spark.range(rowCount).toDF()));
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"collect", "checkpoint", "lazyCheckpoint"})
+  void keepsALaterAppendInAMicroBatch(String form, @TempDir Path directory) throws Exception {
+    spark.range(1).write().parquet(directory + "/input");
+    VoidFunction2<Dataset<Row>, Long> writer =
+        (batch, batchId) -> {
+          Dataset<Row> outdated = readIndirectly(form).union(batch);
+          appendId(1);
+          // A write that reads the current version returns no rows to the driver.
+          readTable(spark, table).write().parquet(directory + "/copy");
+          assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=2");
+          overwriteTable(readIndirectly(form).union(batch));
+        };
+    spark
+        .readStream()
+        .schema("id long")
+        .parquet(directory + "/input")
+        .writeStream()
+        .foreachBatch(writer)
+        .option("checkpointLocation", directory + "/checkpoint")
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsRowsAfterAnRddOfAnotherTable(@TempDir Path otherTable) {
+    createWriter(spark.range(3).toDF(), "append").save(otherTable.toString());
+    List<Row> rows = convertLikePySpark(readTable(spark, otherTable)).collect();
+    readTable(spark, table).distinct().count();
+    appendId(1);
+    overwriteTable(spark.createDataFrame(rows, readTable(spark, otherTable).schema()));
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsAnRddOfFilesAfterAnRddOfTheTable() {
+    convertLikePySpark(readTable(spark, table).distinct()).count();
+    readTable(spark, table).distinct().javaRDD().count();
+    appendId(1);
+    spark.range(3).write().parquet(inputDirectory + "/ids");
+    Dataset<Row> rows = spark.read().parquet(inputDirectory + "/ids");
+    overwriteTable(spark.createDataFrame(rows.javaRDD(), rows.schema()));
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
   }
 
   @Test
@@ -124,9 +197,43 @@ final class HiddenSelfReadTest {
       case "checkpoint" -> current.checkpoint();
       case "lazyCheckpoint" -> current.localCheckpoint(false);
       case "nestedCheckpoint" -> current.localCheckpoint().distinct().localCheckpoint();
+      case "arrowCollect" -> {
+        // The first frame of PySpark's toPandas() with Arrow.
+        spark
+            .sparkContext()
+            .setCallSite(
+                new CallSite(
+                    "toPandas",
+                    "org.apache.spark.sql.classic.Dataset.$anonfun$collectAsArrowToPython$1(Dataset.scala:1)"));
+        Dataset<Row> collected = collectRows(current);
+        spark.sparkContext().clearCallSite();
+        yield collected;
+      }
+      case "broadcastRdd" ->
+          spark.createDataFrame(joinByBroadcast(current).javaRDD(), current.schema());
+      case "broadcastPythonRdd" ->
+          spark.createDataFrame(convertLikePySpark(joinByBroadcast(current)), current.schema());
+      case "pythonRddCollect" ->
+          spark.createDataFrame(convertLikePySpark(current).collect(), current.schema());
+      case "checkpointOfRdd" ->
+          spark.createDataFrame(convertLikePySpark(current), current.schema()).checkpoint();
+      case "collectOfCheckpoint" -> collectRows(current.checkpoint());
+      case "collectOfRdd" ->
+          collectRows(spark.createDataFrame(convertLikePySpark(current), current.schema()));
       case "files" -> readFiles();
       default -> readVersion(Integer.parseInt(readPointer(table).substring(0, 5)));
     };
+  }
+
+  /** Its other side is a file, so that the query has no local rows. */
+  private Dataset<Row> joinByBroadcast(Dataset<Row> rows) {
+    spark.range(10).write().mode("ignore").parquet(inputDirectory + "/ids");
+    return spark.read().parquet(inputDirectory + "/ids").join(functions.broadcast(rows), "id");
+  }
+
+  /** Unlike {@code javaRDD()}, PySpark's {@code rdd} starts no execution. */
+  private static JavaRDD<Row> convertLikePySpark(Dataset<Row> rows) {
+    return rows.queryExecution().toRdd().toJavaRDD().map(row -> RowFactory.create(row.getLong(0)));
   }
 
   private Dataset<Row> readVersion(int version) {

@@ -10,15 +10,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
 import org.apache.spark.status.api.v1.StageData;
 
@@ -30,13 +33,29 @@ import org.apache.spark.status.api.v1.StageData;
  * returned rows of the table to the driver.
  */
 final class IndirectReads {
-  /** Both match the first frame of an execution's call site. */
+  /** The actions match the first frame of an execution's call site. */
   private static final Pattern CHECKPOINT_ACTION =
       Pattern.compile(".*Dataset\\.(checkpoint|localCheckpoint)\\(");
 
   private static final Pattern COLLECT_ACTION =
       Pattern.compile(
-          ".*Dataset\\.(collect|head|first|take|tail|reduce|to\\w+Iterator|rdd|javaRDD|toJavaRDD)");
+          ".*Dataset\\.(\\$anonfun\\$)?(collect|head|first|take|tail|reduce|to\\w+Iterator|rdd|javaRDD|toJavaRDD)");
+
+  private static final Pattern RDD_ACTION =
+      Pattern.compile(".*Dataset\\.(rdd|javaRDD|toJavaRDD)\\b");
+
+  /** A stream gives all executions of its thread this call site, which hides their actions. */
+  private static final Pattern STREAM_CALL_SITE = Pattern.compile(".*DataStreamWriter\\.");
+
+  /** Matches the text of a plan that returns no rows to the driver. */
+  private static final Pattern WRITE_PLAN =
+      Pattern.compile(
+          "(?m)^[^A-Za-z\\n]*(AppendData|Overwrite\\w+|ReplaceData|Write\\w+|\\w+TableAsSelect|Execute)\\b");
+
+  private static final Pattern COLLECTING_PLAN = Pattern.compile("BroadcastExchange|Subquery");
+
+  /** In the call site of a stage that an exchange or a subquery started. */
+  private static final String EXCHANGE_FRAME = "withThreadLocalCaptured";
 
   /** A thread may overwrite a table several times with the results of one read. */
   private static final ThreadLocal<Map<TableVersion, Long>> SUCCESSOR_BY_VERSION =
@@ -44,6 +63,12 @@ final class IndirectReads {
 
   private final TableReads table;
   private final Set<Long> versions = new HashSet<>();
+
+  private final Map<Long, Set<Integer>> rddIdsByExecution = new HashMap<>();
+  private Map<Integer, StageData> stageById = Map.of();
+
+  /** The executions that can have computed a checkpoint, latest first. */
+  private List<SQLExecutionUIData> checkpoints = List.of();
 
   private record TableVersion(String location, String uuid, long version) {
     TableVersion(TableHead head, long version) {
@@ -71,7 +96,8 @@ final class IndirectReads {
     boolean hasLocalRows =
         PlanNodes.listOperators(query).anyMatch(LocalRelation.class::isInstance)
             || rdds.stream().anyMatch(ParallelCollectionRDD.class::isInstance);
-    if (hasLocalRows || rdds.stream().anyMatch(RDD::isCheckpointed)) {
+    if (hasLocalRows
+        || rdds.stream().anyMatch(rdd -> rdd.isCheckpointed() || rdd instanceof SQLExecutionRDD)) {
       reads.addExecutions(session, rdds, hasLocalRows);
     }
     return reads.versions;
@@ -107,41 +133,95 @@ final class IndirectReads {
             .filter(RDD::isCheckpointed)
             .map(RDD::id)
             .collect(Collectors.toCollection(HashSet::new));
+    List<StageData> stages = SchedulerHistory.listStages(session.sparkContext());
+    stageById =
+        stages.stream()
+            .collect(
+                Collectors.toMap(StageData::stageId, stage -> stage, (latest, earlier) -> latest));
+    checkpoints = executions.stream().filter(matchAction(CHECKPOINT_ACTION)).toList();
     boolean canHaveCollectedRows = hasLocalRows;
-    for (SQLExecutionUIData execution : resolveCheckpoints(session, executions, checkpointIds)) {
+    List<SQLExecutionUIData> sources = resolveCheckpoints(checkpointIds);
+    for (SQLExecutionUIData execution : sources) {
       versions.addAll(table.listExecutionVersions(execution));
       String plan = execution.physicalPlanDescription();
       canHaveCollectedRows |= plan.contains("LocalTableScan") || plan.contains("ExistingRDD");
     }
     // A lazy checkpoint is computed after its execution, so no stage links the two.
     if (!checkpointIds.isEmpty()) {
-      addLatestRead(executions, CHECKPOINT_ACTION);
+      addLatestRead(checkpoints.stream());
     }
     if (canHaveCollectedRows) {
-      addLatestRead(executions, COLLECT_ACTION);
+      List<SQLExecutionUIData> collects =
+          executions.stream().filter(matchAction(COLLECT_ACTION)).toList();
+      addLatestRead(collects.stream());
+      sources.addAll(collects);
     }
+    // The broadcasts and subqueries of a DataFrame's RDD ran before it, and are not in its lineage.
+    int lastSqlRddId =
+        rdds.stream().filter(SQLExecutionRDD.class::isInstance).mapToInt(RDD::id).max().orElse(-1);
+    addLatestRead(
+        executions.stream()
+            .filter(execution -> RDD_ACTION.matcher(execution.details()).lookingAt())
+            .filter(
+                execution -> COLLECTING_PLAN.matcher(execution.physicalPlanDescription()).find())
+            .filter(execution -> listRddIds(execution).stream().anyMatch(id -> id < lastSqlRddId)));
+    if (!versions.isEmpty()) {
+      return;
+    }
+    StageScans scans = new StageScans(session, table, stages);
+    Stream<Integer> scanIdsOfExecutions =
+        sources.stream()
+            .filter(IndirectReads::scansRdd)
+            .flatMap(
+                execution -> Stream.concat(Stream.of(execution), listInputCheckpoints(execution)))
+            .flatMap(this::listStages)
+            .flatMap(scans::listScanRddIds);
+    // PySpark's df.rdd and the actions of an RDD start no execution.
+    Set<Object> sqlStageIds = new HashSet<>();
+    executions.forEach(execution -> sqlStageIds.addAll(asJava(execution.stages())));
+    List<StageData> otherStages =
+        stages.stream()
+            .filter(
+                stage ->
+                    !sqlStageIds.contains(stage.stageId()) && stage.submissionTime().isDefined())
+            .toList();
+    Stream<Integer> otherScanIds =
+        canHaveCollectedRows
+            ? otherStages.stream().flatMap(scans::listScanRddIds)
+            : listBroadcastScanIds(scans, otherStages, lastSqlRddId);
+    Stream.concat(scanIdsOfExecutions, otherScanIds)
+        .max(Comparator.naturalOrder())
+        .flatMap(scans::findVersion)
+        .ifPresent(versions::add);
+  }
+
+  /** Returns the scans that can feed a broadcast or a subquery before the RDD {@code rddId}. */
+  private static Stream<Integer> listBroadcastScanIds(
+      StageScans scans, List<StageData> stages, int rddId) {
+    List<StageData> exchangeStages =
+        stages.stream().filter(stage -> stage.details().contains(EXCHANGE_FRAME)).toList();
+    int lastCollectedId =
+        exchangeStages.stream()
+            .filter(stage -> stage.shuffleWriteRecords() == 0)
+            .flatMap(stage -> asJava(stage.rddIds()).stream())
+            .mapToInt(Integer.class::cast)
+            .filter(id -> id < rddId)
+            .max()
+            .orElse(-1);
+    return exchangeStages.stream()
+        .flatMap(scans::listScanRddIds)
+        .filter(id -> id <= lastCollectedId);
   }
 
   /**
    * Returns the executions that computed checkpoints, or the earlier checkpoints that those read.
    * Removes the ids that it resolves from {@code checkpointIds}.
    */
-  private static List<SQLExecutionUIData> resolveCheckpoints(
-      SparkSession session, List<SQLExecutionUIData> executions, Set<Integer> checkpointIds) {
+  private List<SQLExecutionUIData> resolveCheckpoints(Set<Integer> checkpointIds) {
     List<SQLExecutionUIData> found = new ArrayList<>();
-    if (checkpointIds.isEmpty()) {
-      return found;
-    }
-    List<StageData> stages = SchedulerHistory.listStages(session.sparkContext());
     Set<Integer> ancestorIds = new HashSet<>(checkpointIds);
-    for (SQLExecutionUIData execution :
-        executions.stream().filter(matchAction(CHECKPOINT_ACTION)).toList()) {
-      List<Integer> rddIds =
-          stages.stream()
-              .filter(stage -> execution.stages().contains(stage.stageId()))
-              .flatMap(stage -> asJava(stage.rddIds()).stream())
-              .map(Integer.class::cast)
-              .toList();
+    for (SQLExecutionUIData execution : checkpoints) {
+      Set<Integer> rddIds = listRddIds(execution);
       if (!rddIds.isEmpty() && ancestorIds.contains(Collections.max(rddIds))) {
         checkpointIds.remove(Collections.max(rddIds));
         ancestorIds.addAll(rddIds);
@@ -151,12 +231,41 @@ final class IndirectReads {
     return found;
   }
 
+  private Stream<SQLExecutionUIData> listInputCheckpoints(SQLExecutionUIData execution) {
+    return scansRdd(execution)
+        ? resolveCheckpoints(new HashSet<>(listRddIds(execution))).stream()
+        : Stream.empty();
+  }
+
+  private static boolean scansRdd(SQLExecutionUIData execution) {
+    return execution.physicalPlanDescription().contains("ExistingRDD");
+  }
+
+  private Stream<StageData> listStages(SQLExecutionUIData execution) {
+    return asJava(execution.stages()).stream()
+        .map(id -> stageById.get((Integer) id))
+        .filter(Objects::nonNull);
+  }
+
+  private Set<Integer> listRddIds(SQLExecutionUIData execution) {
+    return rddIdsByExecution.computeIfAbsent(
+        execution.executionId(),
+        id ->
+            listStages(execution)
+                .flatMap(stage -> asJava(stage.rddIds()).stream())
+                .map(Integer.class::cast)
+                .collect(Collectors.toSet()));
+  }
+
   /** Does nothing if the query's lineage shows which version it read. */
-  private void addLatestRead(List<SQLExecutionUIData> executions, Pattern action) {
+  private void addLatestRead(Stream<SQLExecutionUIData> executions) {
     if (versions.isEmpty()) {
-      executions.stream()
-          .filter(matchAction(action))
-          .map(table::listExecutionVersions)
+      executions
+          .map(
+              execution ->
+                  Stream.concat(Stream.of(execution), listInputCheckpoints(execution))
+                      .flatMap(source -> table.listExecutionVersions(source).stream())
+                      .toList())
           .filter(found -> !found.isEmpty())
           .findFirst()
           .ifPresent(versions::addAll);
@@ -164,6 +273,9 @@ final class IndirectReads {
   }
 
   private static Predicate<SQLExecutionUIData> matchAction(Pattern action) {
-    return execution -> action.matcher(execution.details()).lookingAt();
+    return execution ->
+        action.matcher(execution.details()).lookingAt()
+            || (STREAM_CALL_SITE.matcher(execution.details()).lookingAt()
+                && !WRITE_PLAN.matcher(execution.physicalPlanDescription()).find());
   }
 }

@@ -91,10 +91,7 @@ record TableReads(TableIdentity identity, TableHead head) {
                 .matcher(plan)
                 .results()
                 .filter(scan -> isDataPath(scan.group(1)))
-                .map(
-                    scan ->
-                        getLatestVersion(
-                            snapshot -> snapshot.timestampMillis() <= execution.submissionTime())))
+                .map(scan -> getVersionAt(execution.submissionTime())))
         .toList();
   }
 
@@ -123,6 +120,10 @@ record TableReads(TableIdentity identity, TableHead head) {
                 snapshot -> segments.contains(snapshot.summary().get(TableHead.JOB_ID_PROPERTY))));
   }
 
+  long getVersionAt(long timeMillis) {
+    return getLatestVersion(snapshot -> snapshot.timestampMillis() <= timeMillis);
+  }
+
   private long getVersion(Object snapshotId) {
     return getLatestVersion(snapshot -> snapshotId.equals(snapshot.snapshotId()));
   }
@@ -139,7 +140,7 @@ record TableReads(TableIdentity identity, TableHead head) {
     return DATA_PATH.matcher(path).find() && containsPath(path);
   }
 
-  private boolean containsPath(String path) {
+  boolean containsPath(String path) {
     try {
       return path.contains("/") && identity.containsLocation(Location.parse(path));
     } catch (StagewriteException e) {

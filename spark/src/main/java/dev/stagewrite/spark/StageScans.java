@@ -1,0 +1,87 @@
+package dev.stagewrite.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.status.api.v1.StageData;
+import org.apache.spark.ui.scope.RDDOperationCluster;
+import org.apache.spark.ui.scope.RDDOperationNode;
+
+/**
+ * Finds the Iceberg scans of one table in Spark's graphs of stages. These are the only record of a
+ * scan that ran behind an RDD, and they have the table's name but no snapshot.
+ */
+final class StageScans {
+  private static final String SCAN_PREFIX = "BatchScan ";
+
+  private final SparkSession session;
+  private final TableReads table;
+  private final List<StageData> stages;
+  private final Map<String, Boolean> isTargetByName = new HashMap<>();
+
+  StageScans(SparkSession session, TableReads table, List<StageData> stages) {
+    this.session = session;
+    this.table = table;
+    this.stages = stages;
+  }
+
+  /** Returns the ids of the RDDs that scan the table in {@code stage}. */
+  Stream<Integer> listScanRddIds(StageData stage) {
+    try {
+      return listScanRddIds(
+          session
+              .sparkContext()
+              .statusStore()
+              .operationGraphForStage(stage.stageId())
+              .rootCluster());
+    } catch (NoSuchElementException e) {
+      return Stream.empty(); // Spark has dropped the stage meanwhile.
+    }
+  }
+
+  /** Returns the version that was current when a stage first computed the RDD {@code rddId}. */
+  Optional<Long> findVersion(int rddId) {
+    return stages.stream()
+        .filter(stage -> stage.rddIds().contains(rddId) && stage.submissionTime().isDefined())
+        .map(stage -> stage.submissionTime().get().toInstant().toEpochMilli())
+        .min(Long::compare)
+        .map(table::getVersionAt);
+  }
+
+  private Stream<Integer> listScanRddIds(RDDOperationCluster cluster) {
+    String name = cluster.name();
+    boolean isTarget =
+        name.startsWith(SCAN_PREFIX)
+            && isTargetByName.computeIfAbsent(name.substring(SCAN_PREFIX.length()), this::isTarget);
+    return isTarget
+        ? asJava(cluster.childNodes()).stream()
+            .map(RDDOperationNode::id)
+            .min(Integer::compare)
+            .stream()
+        : asJava(cluster.childClusters()).stream().flatMap(this::listScanRddIds);
+  }
+
+  private boolean isTarget(String tableName) {
+    if (tableName.contains("/")) {
+      // A name with '#' is a metadata table.
+      return !tableName.contains("#") && table.containsPath(tableName);
+    }
+    try {
+      return PlanNodes.listOperators(session.table(tableName).queryExecution().analyzed())
+          .anyMatch(
+              operator ->
+                  operator instanceof DataSourceV2Relation relation
+                      && RunningQuery.isTableRoot(
+                          table.identity(), relation.table().properties().get("location")));
+    } catch (Exception e) { // Scala throws the checked AnalysisException undeclared.
+      return false; // No catalog knows the name, as for a source that is no table.
+    }
+  }
+}
