@@ -2,11 +2,13 @@ package dev.stagewrite.sparktests;
 
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -63,10 +67,149 @@ final class ReusedJobIdTest {
         "SELECT * FROM VALUES (#, 'a', 1.5, array(1), now()) AS t(id, text, amount, ids, time)",
         "WITH a AS (SELECT id FROM range(4)) SELECT transform(array(id), x -> x + 1) AS ids, rank() OVER (ORDER BY id) AS rank FROM a WHERE EXISTS (SELECT 1 FROM a AS b WHERE b.id = a.id + #)",
         "SELECT nullif(id, 3) AS id FROM range(4) WHERE id + 1 BETWEEN # AND 9",
-        "SELECT sum(id) AS total, max(DATE '2027-01-0#') AS day FROM range(4) GROUP BY ROLLUP (id % 2)"
+        "SELECT sum(id) AS total, max(DATE '2027-01-0#') AS day FROM range(4) GROUP BY ROLLUP (id % 2)",
+        "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 2 + #) SELECT * FROM t"
       })
   void comparesLiteralsButNotClocksOrSeeds(String sql) {
     assertOnlyRetryIsSkipped(day -> spark.sql(sql.replace("#", Integer.toString(day))));
+  }
+
+  @Test
+  void comparesTheValueOfASessionVariable() {
+    assertOnlyRetryIsSkipped(
+        day -> {
+          // Another session has another catalog object, as another application does.
+          SparkSession session = spark.newSession();
+          session.sql("DECLARE VARIABLE day INT DEFAULT 0");
+          session.sql("SET VAR day = " + day);
+          return session.sql("SELECT id + day AS id FROM range(2)");
+        });
+  }
+
+  /** {@code @} stands for a directory, and {@code #} for the day. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM parquet.`@/#`",
+        "SELECT id FROM parquet.`@/1` WHERE id < #",
+        "SELECT id FROM parquet.`@/1` WHERE part = #",
+        "SELECT id FROM parquet.`@/1` LIMIT #",
+        "SELECT id FROM VALUES (#) AS t(id)",
+        "SELECT id FROM range(#)",
+        "SELECT sum(id + #) AS id FROM parquet.`@/1` GROUP BY part",
+        "SELECT a.id FROM parquet.`@/1` AS a JOIN VALUES (#L) AS b(id) USING (id)",
+        "SELECT /*+ MERGE(b) */ a.id FROM parquet.`@/1` AS a JOIN range(#) AS b USING (id)",
+        "SELECT id + (SELECT max(id) FROM range(#)) AS id FROM parquet.`@/1`"
+      })
+  void comparesTheRddOfADataFrame(String sql) {
+    for (int day = 1; day <= 2; day++) {
+      spark
+          .range(4)
+          .selectExpr("id", "id % 3 AS part")
+          .write()
+          .partitionBy("part")
+          .parquet(directory + "/" + day);
+    }
+    assertOnlyRetryIsSkipped(
+        day ->
+            convertToRdd(
+                spark.sql(
+                    sql.replace("#", Integer.toString(day)).replace("@", directory.toString()))));
+  }
+
+  @Test
+  void comparesTheReadOptionsBehindAnRdd() throws IOException {
+    Path file = Files.writeString(directory.resolve("input.csv"), "1\n2\n");
+    assertOnlyRetryIsSkipped(
+        day ->
+            convertToRdd(
+                spark.read().schema("id long").option("nullValue", day).csv(file.toString())));
+  }
+
+  @Test
+  void comparesTheRddOfAnIcebergScan() {
+    createWriter(spark.range(3).toDF(), "append").save(directory.toString());
+    assertOnlyRetryIsSkipped(day -> convertToRdd(readTable(spark, directory).where("id = " + day)));
+  }
+
+  @Test
+  void comparesJsonThatIsReadFromRows() {
+    assertOnlyRetryIsSkipped(
+        day ->
+            spark
+                .read()
+                .json(spark.createDataset(List.of("{\"id\": " + day + "}"), Encoders.STRING())));
+  }
+
+  /** Expected to fail: a checkpoint has no lineage, so a retry equals another query. */
+  @Test
+  void skipsTheRetryOfACheckpoint() {
+    appendRows(spark.range(2).toDF().localCheckpoint());
+    assertRefused(spark.range(3).toDF().localCheckpoint());
+    Throwable refusal = catchThrowable(() -> appendRows(spark.range(2).toDF().localCheckpoint()));
+    expectFailure(() -> assertThat(refusal).isNull());
+  }
+
+  private static Dataset<Row> convertToRdd(Dataset<Row> rows) {
+    return spark.createDataFrame(rows.javaRDD(), rows.schema());
+  }
+
+  @Test
+  void comparesAPythonFunctionAboveFourMebibytes() {
+    // BINBYTES with a little-endian size of 5 MiB.
+    String largeValue = "B\0\0\120\0" + "x".repeat(5 << 20);
+    assertOnlyRetryIsSkipped(
+        day -> {
+          Broadcast<PythonBroadcast> broadcast =
+              broadcastPickle(
+                  pickleCall(
+                      "cloudpickle.cloudpickle",
+                      "_make_skeleton_class",
+                      "N"
+                          + pickleText("Rate" + day)
+                          + largeValue
+                          + "N"
+                          + pickleText(UUID.randomUUID().toString())
+                          + "N"));
+          return capturePythonFunction(pickleText("command"), List.of(broadcast));
+        });
+  }
+
+  @Test
+  void comparesTheSlicesOfAPythonRangeUnlessTheyAreTheDefault() {
+    int defaultSliceCount = spark.sparkContext().defaultParallelism();
+    appendRows(capturePythonRange(defaultSliceCount, 10));
+    spark.sparkContext().conf().set("spark.default.parallelism", "7");
+    try {
+      appendRows(capturePythonRange(7, 10));
+      assertRefused(capturePythonRange(7, 11));
+      assertRefused(capturePythonRange(8, 10));
+    } finally {
+      spark.sparkContext().conf().remove("spark.default.parallelism");
+    }
+  }
+
+  /** Pickles the function {@code getStart} of PySpark's {@code parallelize}. */
+  private static Dataset<Row> capturePythonRange(int sliceCount, int size) {
+    String module = "cloudpickle.cloudpickle";
+    String cells =
+        IntStream.of(sliceCount, size, 0, 1)
+            .mapToObj(value -> pickleCall(module, "_make_cell", pickleInteger(value)))
+            .collect(Collectors.joining());
+    String slots =
+        "}("
+            + pickleText("__qualname__")
+            + pickleText("SparkContext.parallelize.<locals>.getStart")
+            + pickleText("__closure__")
+            + "("
+            + cells
+            + "tu";
+    return capturePythonFunction(
+        pickleCall(module, "_make_function", "NN")
+            + "\224"
+            + pickleCall(module, "_function_setstate", "h\0(}" + slots + "t")
+            + "0",
+        List.of());
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.broadcast.Broadcast;
@@ -31,6 +32,18 @@ final class ObjectDigest {
 
   private final MessageDigest digest = createSha256();
   private final Set<String> addedClassNames = new HashSet<>();
+
+  private final UnaryOperator<Object> normalizer;
+  private boolean isComparable = true;
+
+  ObjectDigest() {
+    this(UnaryOperator.identity());
+  }
+
+  /** {@code normalizer} replaces each object that {@link #addObject} serializes. */
+  ObjectDigest(UnaryOperator<Object> normalizer) {
+    this.normalizer = normalizer;
+  }
 
   private static MessageDigest createSha256() {
     try {
@@ -72,7 +85,13 @@ final class ObjectDigest {
       output.writeObject(value);
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       addText(UUID.randomUUID().toString());
+      isComparable = false;
     }
+  }
+
+  /** Returns false if an object had no serialized form. */
+  boolean isComparable() {
+    return isComparable;
   }
 
   String formatDigest() {
@@ -103,7 +122,7 @@ final class ObjectDigest {
       } else if (value instanceof AccumulatorV2 || value instanceof SparkSession) {
         return value.getClass().getName();
       }
-      return value;
+      return normalizer.apply(value);
     }
   }
 }

@@ -36,13 +36,21 @@ final class PickleParser extends Unpickler {
     }
   }
 
+  /** An opcode creates at most one object, so this bounds the heap that a large pickle needs. */
+  private static final int MAXIMUM_OPCODE_COUNT = 2_000_000;
+
+  private static final int SMALL_PICKLE_SIZE_BYTES = 4 << 20;
+
   private final List<Node> calls = new ArrayList<>();
+  private int remainingOpcodeCount;
 
   /** Returns empty unless {@code bytes} are a pickle of protocol 4 or 5, as PySpark writes. */
   Optional<Object> parsePickle(byte[] bytes) {
     if (bytes.length < 2 || bytes[0] != (byte) Opcodes.PROTO || bytes[1] < 4 || bytes[1] > 5) {
       return Optional.empty();
     }
+    remainingOpcodeCount =
+        bytes.length <= SMALL_PICKLE_SIZE_BYTES ? bytes.length : MAXIMUM_OPCODE_COUNT;
     try {
       return Optional.ofNullable(loads(bytes));
     } catch (IOException | PickleException e) {
@@ -56,6 +64,9 @@ final class PickleParser extends Unpickler {
 
   @Override
   protected Object dispatch(short opcode) throws IOException {
+    if (remainingOpcodeCount-- == 0) {
+      throw new PickleException("The pickle exceeds opcodeCount=" + MAXIMUM_OPCODE_COUNT);
+    }
     switch (opcode) {
       case Opcodes.STACK_GLOBAL -> stack.add(new Node(Kind.GLOBAL, popItems(2)));
       case Opcodes.REDUCE, Opcodes.NEWOBJ -> pushCall(popItems(2));

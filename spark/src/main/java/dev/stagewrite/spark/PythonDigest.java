@@ -15,6 +15,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.SparkContext;
 import org.apache.spark.api.python.PythonBroadcast;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.broadcast.Broadcast;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PythonDigest {
   /** A larger pickle is compared byte by byte, since its graph could exhaust the driver's heap. */
-  private static final int MAXIMUM_PARSED_SIZE_BYTES = 4 << 20;
+  private static final int MAXIMUM_PARSED_SIZE_BYTES = 32 << 20;
 
   private final Map<Long, String> digestByBroadcastId = new LinkedHashMap<>();
   private final IdentityHashMap<Object, String> digestByContainer = new IdentityHashMap<>();
@@ -75,7 +77,7 @@ final class PythonDigest {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] chunk;
       do {
-        chunk = input.readNBytes(MAXIMUM_PARSED_SIZE_BYTES);
+        chunk = input.readNBytes(1 << 20);
         digest.addBytes(chunk);
       } while (chunk.length > 0);
     }
@@ -88,9 +90,9 @@ final class PythonDigest {
       return bytes;
     }
     PickleParser parser = new PickleParser();
-    Object root = parser.parsePickle(bytes).orElse(bytes);
-    parser.getCalls().forEach(this::normalizeCall);
-    return root;
+    Optional<Object> root = parser.parsePickle(bytes);
+    root.ifPresent(graph -> parser.getCalls().forEach(this::normalizeCall));
+    return root.orElse(bytes);
   }
 
   private void normalizeCall(Node call) {
@@ -109,9 +111,27 @@ final class PythonDigest {
           arguments[10] = "co_filename";
       // A function that reads __file__ also has it among its captured values.
       case "pyspark.cloudpickle.cloudpickle._make_function" -> clearEntry(arguments[1], "__file__");
+      case "pyspark.cloudpickle.cloudpickle._function_setstate" ->
+          clearDefaultSliceCount(arguments[1]);
       case "pyspark.serializers.BatchedSerializer" ->
           call.items.forEach(state -> clearEntry(state, "batchSize"));
       default -> {}
+    }
+  }
+
+  /** {@code parallelize(range(...))} captures {@code numSlices}, {@code size}, start and step. */
+  private static void clearDefaultSliceCount(Object state) {
+    if (state instanceof Object[] parts
+        && parts.length == 2
+        && parts[1] instanceof Node slots
+        && slots.items.contains("SparkContext.parallelize.<locals>.getStart")
+        && slots.items.get(slots.items.indexOf("__closure__") + 1) instanceof Object[] cells
+        && cells.length == 4
+        && cells[0] instanceof Node cell
+        && cell.items.get(1) instanceof Object[] contents
+        && contents[0] instanceof Number sliceCount
+        && sliceCount.longValue() == SparkContext.getOrCreate().defaultParallelism()) {
+      contents[0] = "defaultParallelism";
     }
   }
 

@@ -23,12 +23,15 @@ import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.NondeterministicUnaryRDG;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.VariableReference;
 import org.apache.spark.sql.catalyst.expressions.objects.LambdaVariable;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.UnionLoop;
+import org.apache.spark.sql.catalyst.plans.logical.UnionLoopRef;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -82,6 +85,8 @@ final class QueryDigest {
       addValue(List.of(column.exprId(), column.dataType()));
     } else if (value instanceof NamedExpression variable) {
       addId(variable.exprId());
+    } else if (value instanceof VariableReference variable) {
+      addValue(List.of(variable.identifier().toString(), variable.varDef().currentValue()));
     } else if (value instanceof LambdaVariable variable) {
       addId("variable " + variable.id());
     } else if (value instanceof ExprId || value instanceof CommonExpressionId) {
@@ -157,6 +162,12 @@ final class QueryDigest {
     } else if (operator instanceof CTERelationRef reference) {
       addId("cte " + reference.cteId());
       addValue(reference.output());
+    } else if (operator instanceof UnionLoop loop) {
+      addId("cte " + loop.id());
+      addValue(List.of(loop.outputAttrIds(), loop.limit(), loop.maxDepth()));
+    } else if (operator instanceof UnionLoopRef reference) {
+      addId("cte " + reference.loopId());
+      addValue(List.of(reference.output(), reference.accumulated()));
     } else if (operator instanceof LocalRelation local) {
       addValue(local.output());
       UnsafeProjection projection = UnsafeProjection.create(local.schema());

@@ -5,11 +5,16 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
@@ -23,9 +28,18 @@ import org.apache.spark.rdd.ParallelCollectionPartition;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
+import org.apache.spark.rdd.ZippedPartitionsRDD2;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
+import org.apache.spark.sql.execution.ShuffledRowRDD;
+import org.apache.spark.sql.execution.datasources.FileScanRDD;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 
 /** Identifies an RDD that a query scans, for {@link QueryDigest}. */
 final class RddDigest {
+  /** A write initializes lazy fields of an RDD's functions, which must not change its digest. */
+  private static final Map<RDD<?>, String> DIGEST_BY_SQL_RDD =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private RddDigest() {}
 
   /**
@@ -33,17 +47,33 @@ final class RddDigest {
    * kind of RDD is equal only to itself, or to a replay of the same micro-batch.
    */
   static void addLineage(ObjectDigest digest, RDD<?> root) {
-    findDefinitions(root)
-        .ifPresentOrElse(
-            definitions -> definitions.forEach(digest::addObject),
-            () -> digest.addText(formatIdentity(root)));
+    Optional<List<Object>> definitions = findDefinitions(root, RddDigest::addDefinition);
+    if (definitions.isPresent()) {
+      definitions.get().forEach(digest::addObject);
+    } else if (root.sparkContext().getLocalProperty(MicroBatchWrites.BATCH_ID_PROPERTY) != null) {
+      digest.addText(formatIdentity(root));
+    } else {
+      digest.addText(DIGEST_BY_SQL_RDD.computeIfAbsent(root, RddDigest::computeSqlDigest));
+    }
   }
 
+  /** Returns false if a micro-batch identifies {@code root} only by its batch id. */
   static boolean isComparable(RDD<?> root) {
-    return findDefinitions(root).isPresent();
+    return findDefinitions(root, RddDigest::addDefinition).isPresent();
   }
 
-  private static Optional<List<Object>> findDefinitions(RDD<?> root) {
+  /** The RDD of a DataFrame has no link to its logical plan, so its tasks' code is compared. */
+  private static String computeSqlDigest(RDD<?> root) {
+    ObjectDigest digest = new ObjectDigest(new TaskCodeNormalizer()::normalizeObject);
+    Optional<List<Object>> definitions = findDefinitions(root, RddDigest::addSqlDefinition);
+    definitions.ifPresent(values -> values.forEach(digest::addObject));
+    return definitions.isPresent() && digest.isComparable()
+        ? digest.formatDigest()
+        : formatIdentity(root);
+  }
+
+  private static Optional<List<Object>> findDefinitions(
+      RDD<?> root, BiPredicate<RDD<?>, List<Object>> addDefinition) {
     Map<RDD<?>, Integer> indexByRdd = new HashMap<>();
     List<Object> definitions = new ArrayList<>();
     Deque<RDD<?>> pending = new ArrayDeque<>(List.of(root));
@@ -52,7 +82,7 @@ final class RddDigest {
       Integer index = indexByRdd.putIfAbsent(rdd, indexByRdd.size());
       if (index != null) {
         definitions.add(index);
-      } else if (addDefinition(rdd, definitions)) {
+      } else if (addDefinition.test(rdd, definitions)) {
         definitions.add(rdd.getClass().getName() + "/" + rdd.dependencies().size());
         for (Dependency<?> dependency : asJava(rdd.dependencies())) {
           pending.push(dependency.rdd());
@@ -93,13 +123,49 @@ final class RddDigest {
     return rdd instanceof UnionRDD || rdd instanceof CoalescedRDD;
   }
 
+  /** Like {@link #addDefinition}, but it also knows the RDDs of Spark SQL. */
+  private static boolean addSqlDefinition(RDD<?> rdd, List<Object> definitions) {
+    if (rdd.getClass() == FileScanRDD.class) {
+      FileScanRDD scan = (FileScanRDD) rdd;
+      definitions.add(readField(rdd, "readFunction"));
+      definitions.add(scan.readSchema());
+      definitions.add(scan.metadataColumns());
+      // How files are split depends on the size of the cluster.
+      Map<String, Object> partitionByPath = new TreeMap<>();
+      asJava(scan.filePartitions()).stream()
+          .flatMap(partition -> Stream.of(partition.files()))
+          .forEach(file -> partitionByPath.put(file.urlEncodedPath(), file.partitionValues()));
+      return definitions.add(partitionByPath);
+    }
+    if (rdd.getClass() == DataSourceRDD.class) {
+      definitions.add(readField(rdd, "partitionReaderFactory"));
+      return definitions.add(rdd.partitions());
+    }
+    if (rdd.getClass() == ZippedPartitionsRDD2.class) {
+      return definitions.add(readField(rdd, "f"));
+    }
+    if (rdd.getClass() == ShuffledRowRDD.class) {
+      return true; // The function of its parent assigns the partitions.
+    }
+    return rdd.getClass() == SQLExecutionRDD.class || addDefinition(rdd, definitions);
+  }
+
+  /** Scala prefixes the name of a field that an inner class reads. */
   private static Object readField(RDD<?> rdd, String name) {
+    return readField(
+        rdd,
+        Stream.of(rdd.getClass().getDeclaredFields())
+            .filter(field -> field.getName().equals(name) || field.getName().endsWith("$$" + name))
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException(rdd + " has no field '" + name + "'")));
+  }
+
+  static Object readField(Object target, Field field) {
     try {
-      Field field = rdd.getClass().getDeclaredField(name);
       field.setAccessible(true);
-      return field.get(rdd);
+      return field.get(target);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Field '" + name + "' of " + rdd + " is not readable", e);
+      throw new IllegalStateException("Field '" + field + "' is not readable", e);
     }
   }
 
