@@ -54,13 +54,23 @@ final class CrashMonitor {
     }
   }
 
+  /** Ends the backoffs if the oldest worker has drained, because no worker may outlive them. */
+  void addWorkerDrain(WorkerSession worker) {
+    if (findOldestWorker(worker).equals(worker)) {
+      dispatcher.jobs.forEach(job -> job.crashes.clearSuspect());
+    }
+  }
+
+  private WorkerSession findOldestWorker(WorkerSession leavingWorker) {
+    return dispatcher.workers.stream()
+        .filter(worker -> worker.isAvailable() || worker.equals(leavingWorker))
+        .findFirst()
+        .orElse(leavingWorker);
+  }
+
   /** Returns whether another worker has outlived two consecutive losses of this worker's name. */
   private boolean recordLoss(WorkerSession worker, long nowNanos) {
-    WorkerSession oldest =
-        dispatcher.workers.stream()
-            .filter(other -> other.isAvailable() || other.equals(worker))
-            .findFirst()
-            .orElse(worker);
+    WorkerSession oldest = findOldestWorker(worker);
     lossNanosByName.values().removeIf(lossNanos -> lossNanos - oldest.registeredAtNanos <= 0);
     return lossNanosByName.put(worker.name, nowNanos) != null && !oldest.equals(worker);
   }

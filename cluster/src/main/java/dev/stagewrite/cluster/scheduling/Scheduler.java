@@ -315,7 +315,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   private void removeWorker(WorkerSession worker) {
-    if (!worker.isDraining) {
+    if (worker.isDraining) {
+      crashMonitor.addWorkerDrain(worker);
+    } else {
       crashMonitor.addWorkerLoss(worker, nanoClock.getAsLong());
     }
     if (!worker.isDraining && !worker.isUnresponsive) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.messages.Assignment;
+import dev.stagewrite.cluster.messages.WorkerMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -241,6 +242,26 @@ class WorkerCrashTest extends SchedulerFixture {
 
     assertThat(jobFailures).isEmpty();
     assertThat(collectedIndexes).hasSize(4);
+  }
+
+  @Test
+  void finishesOnWorkersThatDrainBeforeTheBackoffEnds() {
+    submitJob("healthy", 1, 0);
+    startPool(1);
+    for (int count = 0; count < 4; count++) {
+      runSteps(LONG_STEP_COUNT - 1, step -> {});
+      killWorkers(0);
+    }
+    for (int count = 0; count < 2; count++) {
+      runSteps(LONG_STEP_COUNT + 1, step -> {});
+      pool.get(0)
+          .connection
+          .receiveMessage(
+              new WorkerMessage(EPOCH, null, List.of(), List.of(), List.of(), List.of(), true));
+      killWorkers(0);
+    }
+
+    assertThat(collectedIndexes).containsExactly(0);
   }
 
   @Test
