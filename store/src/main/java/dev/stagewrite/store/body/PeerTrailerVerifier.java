@@ -8,6 +8,7 @@ import io.vertx.core.AsyncResult;
 import io.vertx.core.Context;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -16,9 +17,46 @@ import java.util.concurrent.TimeUnit;
 record PeerTrailerVerifier(BodyEnvironment environment, Context context, int groupIndex)
     implements TrailerVerifier {
   private static final long RESPONSE_TIMEOUT_MILLIS = 2000;
+  private static final long RESPONSE_TIMEOUT_AFTER_MATCH_MILLIS = 100;
+
+  /** Release 0.1.0 may have repaired one replica from a wrong file, so no peer may disagree. */
+  @Override
+  public boolean isConfirmed(BodyId body, long trailerChecksum) {
+    List<Long> checksums = listChecksums(requestChecksums(body, trailerChecksum));
+    return !checksums.isEmpty() && checksums.stream().allMatch(other -> other == trailerChecksum);
+  }
 
   @Override
   public Result verifyTrailer(BodyId body, long trailerChecksum) {
+    List<AsyncResult<Long>> responses = requestChecksums(body, trailerChecksum);
+    List<Long> checksums = listChecksums(responses);
+    if (checksums.contains(trailerChecksum)) {
+      return Result.MATCH;
+    }
+    if (Set.copyOf(checksums).size() < checksums.size()) {
+      return Result.MISMATCH;
+    }
+    int peerCount = environment.topology().getOtherMembers(groupIndex).size();
+    if (checksums.isEmpty()
+        && (responses.stream().filter(response -> Failures.isLost(response.cause())).count()
+                == peerCount
+            || responses.stream()
+                .anyMatch(response -> Failures.isUnknownOperation(response.cause())))) {
+      return Result.UNKNOWN;
+    }
+    throw Failures.createUnavailable(
+        "no other replica confirms the block checksums of body "
+            + body.toName()
+            + "; replicas with different checksums: "
+            + checksums.size());
+  }
+
+  private static List<Long> listChecksums(List<AsyncResult<Long>> responses) {
+    return responses.stream().filter(AsyncResult::succeeded).map(AsyncResult::result).toList();
+  }
+
+  /** Returns the responses that arrive in time. Waits only briefly after one that matches. */
+  private List<AsyncResult<Long>> requestChecksums(BodyId body, long trailerChecksum) {
     List<Integer> peers = environment.topology().getOtherMembers(groupIndex);
     BlockingQueue<AsyncResult<Long>> responses = new ArrayBlockingQueue<>(peers.size());
     for (int peer : peers) {
@@ -34,37 +72,24 @@ record PeerTrailerVerifier(BodyEnvironment environment, Context context, int gro
                   .map(content -> content.getLong(0))
                   .onComplete(response -> responses.add(response)));
     }
-    List<Long> otherChecksums = new ArrayList<>();
-    int missingCount = 0;
-    boolean hasEarlierRelease = false;
-    for (int index = 0; index < peers.size(); index++) {
-      AsyncResult<Long> response;
-      try {
-        response = responses.poll(RESPONSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw Failures.convertFailure(e);
+    List<AsyncResult<Long>> received = new ArrayList<>();
+    try {
+      while (received.size() < peers.size()) {
+        AsyncResult<Long> response =
+            responses.poll(
+                listChecksums(received).contains(trailerChecksum)
+                    ? RESPONSE_TIMEOUT_AFTER_MATCH_MILLIS
+                    : RESPONSE_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+        if (response == null) {
+          break;
+        }
+        received.add(response);
       }
-      if (response == null) {
-        break;
-      } else if (response.failed()) {
-        missingCount += Failures.isLost(response.cause()) ? 1 : 0;
-        hasEarlierRelease |= Failures.isUnknownOperation(response.cause());
-      } else if (response.result() == trailerChecksum) {
-        return Result.MATCH;
-      } else if (otherChecksums.contains(response.result())) {
-        return Result.MISMATCH;
-      } else {
-        otherChecksums.add(response.result());
-      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Failures.convertFailure(e);
     }
-    if (otherChecksums.isEmpty() && (missingCount == peers.size() || hasEarlierRelease)) {
-      return Result.UNKNOWN;
-    }
-    throw Failures.createUnavailable(
-        "no other replica confirms the block checksums of body "
-            + body.toName()
-            + "; replicas with different checksums: "
-            + otherChecksums.size());
+    return received;
   }
 }

@@ -1,14 +1,19 @@
 package dev.stagewrite.store.body;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.stagewrite.store.disk.ChecksummedFile;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.GroupState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,10 +32,43 @@ final class RecordedTrailerVerifier implements TrailerVerifier {
   private volatile Map<String, Long> checksumsByName;
   private boolean isUpdated;
 
+  /** Has a line for each file that matched its object's digest. A damaged line matches no file. */
+  private final Path verifiedPath;
+
+  private final Set<String> verifiedLines = ConcurrentHashMap.newKeySet();
+
   RecordedTrailerVerifier(Path groupDirectory, BodyFiles files) {
     path = groupDirectory.resolve("trailer-checksums");
     this.files = files;
     checksumsByName = readChecksums(path);
+    verifiedPath = groupDirectory.resolve("verified-bodies");
+    try {
+      if (Files.exists(verifiedPath)) {
+        verifiedLines.addAll(Files.readAllLines(verifiedPath, ISO_8859_1));
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot read {}: {}", verifiedPath, e.getMessage());
+    }
+  }
+
+  private static String formatLine(String bodyName, long trailerChecksum) {
+    return bodyName + " " + trailerChecksum;
+  }
+
+  @Override
+  public boolean isConfirmed(BodyId body, long trailerChecksum) {
+    return verifiedLines.contains(formatLine(body.toName(), trailerChecksum));
+  }
+
+  /** Does not sync the file: a lost line only repeats the verification. */
+  @Override
+  public void recordDigestMatch(BodyId body, long trailerChecksum) {
+    String line = formatLine(body.toName(), trailerChecksum) + "\n";
+    try {
+      Files.writeString(verifiedPath, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      LOGGER.warn("cannot write {}: {}", verifiedPath, e.getMessage());
+    }
   }
 
   private static Map<String, Long> readChecksums(Path path) {
@@ -78,7 +116,7 @@ final class RecordedTrailerVerifier implements TrailerVerifier {
       ChecksummedFile.writeText(
           path,
           updated.entrySet().stream()
-              .map(entry -> entry.getKey() + " " + entry.getValue())
+              .map(entry -> formatLine(entry.getKey(), entry.getValue()))
               .collect(Collectors.joining("\n")));
     }
   }

@@ -16,4 +16,12 @@ interface TrailerVerifier {
 
   /** Blocks. Throws a 503 failure if the result cannot be determined yet. */
   Result verifyTrailer(BodyId body, long trailerChecksum);
+
+  /** Returns whether the trailer is confirmed without the object's digest. Blocks. */
+  default boolean isConfirmed(BodyId body, long trailerChecksum) {
+    return false;
+  }
+
+  /** Records that the file with this trailer has the object's digest. */
+  default void recordDigestMatch(BodyId body, long trailerChecksum) {}
 }

@@ -49,16 +49,27 @@ final class UnmaskedBodies {
     this.trailerVerifier = trailerVerifier;
   }
 
-  /** Returns whether {@code path} is the file of another body. Reads each file once. */
+  /** Returns whether {@code path} is the file of another body. Reads a whole file at most once. */
   boolean isForeignFile(BodyId body, Path path) throws IOException {
-    long trailerChecksum = BlockChecksums.readTrailerChecksum(body, path);
+    byte[] trailer = BlockChecksums.readTrailer(body, path);
+    long trailerChecksum = BlockChecksums.computeChecksum(trailer);
     ExpectedDigest expected = loadDigests().get(body);
     Map<Long, Result> resultsByTrailer = results.computeIfAbsent(body, key -> new HashMap<>());
     Result result;
     synchronized (resultsByTrailer) {
       result = resultsByTrailer.get(trailerChecksum);
       if (result == null) {
-        result = expected == null ? Result.UNKNOWN : verifyDigest(body, path, expected);
+        if (expected == null) {
+          result = Result.UNKNOWN;
+        } else if (matchesCrc32c(body, trailer, expected)
+            || trailerVerifier.isConfirmed(body, trailerChecksum)) {
+          result = Result.MATCH;
+        } else {
+          result = verifyDigest(body, path, expected);
+          if (result == Result.MATCH) {
+            trailerVerifier.recordDigestMatch(body, trailerChecksum);
+          }
+        }
         resultsByTrailer.put(trailerChecksum, result);
       }
     }
@@ -71,6 +82,14 @@ final class UnmaskedBodies {
       }
     }
     return result == Result.MISMATCH;
+  }
+
+  /** The CRC32C of a value follows from those of its blocks, so no block is read. */
+  private static boolean matchesCrc32c(BodyId body, byte[] trailer, ExpectedDigest expected) {
+    return expected.header().equals("x-amz-checksum-crc32c")
+        && body.sizeBytes() + trailer.length == BlockChecksums.computeFileSize(body)
+        && ByteBuffer.wrap(Base64.getDecoder().decode(expected.base64Value())).getInt()
+            == BlockChecksums.combineChecksums(trailer, body.sizeBytes());
   }
 
   private static Result verifyDigest(BodyId body, Path path, ExpectedDigest expected)

@@ -8,9 +8,11 @@ import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.peer.StoreIdentity;
+import dev.stagewrite.store.s3.Digest;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -19,8 +21,13 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnmaskedBodyTest {
   private static final int SIZE_BYTES = 100_000;
@@ -87,6 +94,12 @@ class UnmaskedBodyTest {
    */
   private static List<String> writeBodies(TestCluster cluster, List<String> etags, int... nodes)
       throws Exception {
+    return writeBodies(cluster, etags, Map.of(), nodes);
+  }
+
+  private static List<String> writeBodies(
+      TestCluster cluster, List<String> etags, Map<String, String> attributes, int... nodes)
+      throws Exception {
     cluster.startAll();
     removeStoreId(cluster, nodes);
     List<String> keys = new ArrayList<>();
@@ -99,7 +112,7 @@ class UnmaskedBodyTest {
             ValueWriter writer = store.startWrite(key, SIZE_BYTES);
             return writer
                 .appendData(Buffer.buffer(value))
-                .compose(unused -> writer.commitValue(etag, Map.of(), Condition.NONE));
+                .compose(unused -> writer.commitValue(etag, attributes, Condition.NONE));
           });
       keys.add(key);
     }
@@ -131,6 +144,55 @@ class UnmaskedBodyTest {
       throws IOException {
     assertThat(cluster.getRange(0, cluster.getEntry(0, key).orElseThrow(), 0, 16))
         .isEqualTo(TestCluster.createValue(seed, 16));
+  }
+
+  /** Returns the bytes of body files that reading the first block of {@code key} takes. */
+  private long measureReadBytes(TestCluster cluster, String key) throws IOException {
+    Path recordingFile = root.resolve("reads.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileRead").withoutThreshold().withoutStackTrace();
+      recording.start();
+      assertFirstBlock(cluster, key, 0);
+      recording.dump(recordingFile);
+    }
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .filter(event -> event.getEventType().getName().equals("jdk.FileRead"))
+        .filter(event -> listFiles(cluster, 0).get(0).toString().equals(event.getString("path")))
+        .mapToLong(event -> event.getLong("bytesRead"))
+        .sum();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, md5", "1, md5", "1, crc32c"})
+  void rangeReadDoesNotHashConfirmedBody(int nodeCount, String algorithm) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, nodeCount)) {
+      int[] nodes = IntStream.range(0, nodeCount).toArray();
+      String header = "x-amz-checksum-" + algorithm;
+      Digest digest = Digest.ofHeader(header);
+      digest.updater().accept(ByteBuffer.wrap(TestCluster.createValue(0, SIZE_BYTES)));
+      Map<String, String> attributes =
+          Map.of(header, Base64.getEncoder().encodeToString(digest.finishDigest()));
+      String key = writeBodies(cluster, List.of("opaque"), attributes, nodes).get(0);
+      cluster.startAll();
+      if (nodeCount == 1 && algorithm.equals("md5")) {
+        assertThat(measureReadBytes(cluster, key)).isGreaterThan(SIZE_BYTES);
+        cluster.stopNodes(0);
+        cluster.startAll();
+      }
+      assertThat(measureReadBytes(cluster, key)).isBetween(65_536L, 66_000L);
+    }
+  }
+
+  @Test
+  void singleNodeRefusesFileReplacedBeforeUpgradeByDigest() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      List<String> keys = writeBodies(cluster, List.of("opaque", computeMd5Etag(1)), 0);
+      List<Path> files = listFiles(cluster, 0);
+      Files.write(files.get(1), Files.readAllBytes(files.get(0)));
+      cluster.startAll();
+      assertThatThrownBy(() -> cluster.getValue(0, keys.get(1)))
+          .hasMessageContaining("digest differs");
+    }
   }
 
   @Test
