@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
@@ -262,6 +263,34 @@ class WorkerCrashTest extends SchedulerFixture {
     }
 
     assertThat(collectedIndexes).containsExactly(0);
+  }
+
+  /** Expected to fail: the coordinator sees the same events as with a fatal batch. */
+  @Test
+  void knownIssueKillsThatFollowTheBatchStopItsJob() {
+    submitJob("healthy", 1, 0);
+    startPool(1);
+    runSteps(
+        400,
+        step -> {
+          if (!pool.get(0).held.isEmpty()) {
+            killWorkers(0);
+          }
+        });
+
+    assertThatThrownBy(() -> assertThat(jobFailures).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: each loss of a worker with a new name discards the evidence. */
+  @Test
+  void knownIssueOtherLossesKeepAFatalBatchRunning() {
+    hasStableNames = false;
+    isFatal = assignment -> true;
+    submitJob("fatal", 1, 0);
+    startPool(4);
+    runSteps(400, step -> killWorkers(3));
+
+    assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
   }
 
   @Test
