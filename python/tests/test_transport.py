@@ -5,6 +5,7 @@ import socket
 import ssl
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -161,3 +162,13 @@ def test_refuses_invalid_setting(bound_socket, settings, expected_text):
     with pytest.raises(stagewrite.InvalidInputError, match=expected_text) as raised:
         Client(**(valid_settings | settings))
     assert "secret" not in str(raised.value)
+
+
+def test_slow_operation_leaves_paused_coordinator(start_server, bound_socket):
+    bound_socket.listen()
+    server = start_server((200, {"jobIds": ["job"]}))
+    paused_url = f"http://127.0.0.1:{bound_socket.getsockname()[1]}"
+    client = Client([paused_url, server.url], "token")
+    with ThreadPoolExecutor(1) as executor, bound_socket:
+        future = executor.submit(client.list_job_ids, QUERY.table)
+        assert future.result(timeout=30) == ["job"]

@@ -3,9 +3,12 @@
 import json
 import re
 import ssl
+import threading
 import time
 from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, wait
 from datetime import timedelta
+from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -88,15 +91,12 @@ class Transport:
                 index = (first_index + offset) % len(self._endpoints)
                 endpoint = self._endpoints[index]
                 try:
-                    response = self._pool.request(
-                        "POST",
-                        f"{endpoint}/api/v2/{operation}",
-                        body=body,
-                        timeout=urllib3.Timeout(
-                            connect=timeout_seconds,
-                            read=timeout_seconds + processing_timeout_seconds,
-                        ),
-                        redirect=False,
+                    response = self._send_request(
+                        endpoint,
+                        operation,
+                        body,
+                        timeout_seconds,
+                        processing_timeout_seconds,
                     )
                 except urllib3.exceptions.HTTPError as error:
                     errors[endpoint] = error
@@ -117,6 +117,51 @@ class Transport:
             self._check_retry(errors, time.monotonic() - start_time, job_id)
             timeout_seconds = _extend_timeout(timeout_seconds, list(errors.values()))
             time.sleep(_RETRY_DELAY_SECONDS)
+
+    def _send_request(
+        self,
+        endpoint: str,
+        operation: str,
+        body: bytes,
+        timeout_seconds: float,
+        processing_timeout_seconds: float,
+    ) -> urllib3.BaseHTTPResponse:
+        """Wait beyond `timeout_seconds` only while `endpoint` answers other requests."""
+        send_post = partial(
+            self._pool.request,
+            "POST",
+            f"{endpoint}/api/v2/{operation}",
+            body=body,
+            timeout=urllib3.Timeout(
+                connect=timeout_seconds,
+                read=timeout_seconds + processing_timeout_seconds,
+            ),
+            redirect=False,
+        )
+        if not processing_timeout_seconds:
+            return send_post()
+        future: Future[urllib3.BaseHTTPResponse] = Future()
+
+        def complete_future() -> None:
+            try:
+                future.set_result(send_post())
+            except Exception as error:  # noqa: BLE001 - The caller raises it.
+                future.set_exception(error)
+
+        # A daemon, so that an abandoned request does not delay the program's exit.
+        threading.Thread(target=complete_future, daemon=True).start()
+        while not wait([future], timeout_seconds).done:
+            try:
+                self._pool.request(
+                    "GET",
+                    f"{endpoint}/_admin/health",
+                    timeout=timeout_seconds,
+                    redirect=False,
+                )
+            except urllib3.exceptions.HTTPError:
+                if not future.done():
+                    raise
+        return future.result()
 
     def _check_retry(
         self,
