@@ -222,6 +222,27 @@ final class CacheRecomputationTest {
     expectFailure(() -> assertPublished(flagged.union(toDataFrame(base).where("NOT flag"))));
   }
 
+  /** Expected to fail: a broadcast is not in the lineage of the RDD that reads it. */
+  @Test
+  void publishesOneComputationOfACacheAndItsBroadcast() {
+    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
+    Dataset<Row> base =
+        spark
+            .range(0, 2000, 1, 2)
+            .withColumn(
+                "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
+            .cache();
+    base.count();
+    int baseId =
+        Collections.max(
+            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
+    Dataset<Row> flagged =
+        toDataFrame(
+            spark.range(2000).join(functions.broadcast(base.where("flag")), "id").javaRDD());
+    removePartition(baseId);
+    expectFailure(() -> assertPublished(flagged.union(base.where("NOT flag"))));
+  }
+
   @Test
   void discardsACoalescedRddOfALostPartition() {
     JavaRDD<Row> base = createFlaggedRows();

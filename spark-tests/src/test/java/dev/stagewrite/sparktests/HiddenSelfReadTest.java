@@ -140,6 +140,16 @@ final class HiddenSelfReadTest {
     assertThat(readTable(spark, table).count()).isEqualTo(3);
   }
 
+  /** Expected to fail: a scan without a partition does not name its table. */
+  @Test
+  void keepsALaterAppendAfterAnRddWithoutFiles() {
+    Dataset<Row> rows = readTable(spark, table).where("id > 0");
+    Dataset<Row> outdated = spark.createDataFrame(convertLikePySpark(rows), rows.schema());
+    appendId(1);
+    Throwable refusal = catchThrowable(() -> overwriteTable(outdated));
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
   @Test
   void attributesACheckpointToItsOwnExecution() {
     Dataset<Row> outdated = readTable(spark, table).localCheckpoint();

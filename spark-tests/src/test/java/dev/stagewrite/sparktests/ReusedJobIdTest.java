@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -27,6 +29,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.api.python.PythonBroadcast;
+import org.apache.spark.api.python.PythonEvalType;
 import org.apache.spark.api.python.SimplePythonFunction;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
@@ -34,9 +37,12 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.execution.python.UserDefinedPythonFunction;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.MetadataBuilder;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -210,6 +216,82 @@ final class ReusedJobIdTest {
             + pickleCall(module, "_function_setstate", "h\0(}" + slots + "t")
             + "0",
         List.of());
+  }
+
+  @Test
+  void ignoresTheLazyFieldsOfACapturedSchema() {
+    assertOnlyRetryIsSkipped(
+        new IntFunction<>() {
+          private boolean isRetry;
+
+          @Override
+          public Dataset<Row> apply(int day) {
+            StructType schema =
+                new StructType()
+                    .add("id", "long", true, new MetadataBuilder().putLong("day", day).build());
+            if (isRetry) {
+              assertThat(Set.of(schema.fields()[0].metadata().hashCode())).hasSize(1);
+            }
+            isRetry = true;
+            return captureSchema(schema);
+          }
+        });
+  }
+
+  private static Dataset<Row> captureSchema(StructType schema) {
+    return spark
+        .range(1)
+        .map((MapFunction<Long, String>) id -> schema.json(), Encoders.STRING())
+        .toDF();
+  }
+
+  @Test
+  void comparesTheLocationOfAnExternalTable() {
+    Stream.of("1", "2").forEach(this::writeInput);
+    assertOnlyRetryIsSkipped(
+        day -> {
+          spark.sql("DROP TABLE IF EXISTS external_input");
+          spark.sql(
+              "CREATE TABLE external_input USING parquet LOCATION '" + directory + "/" + day + "'");
+          return spark.table("external_input");
+        });
+  }
+
+  /** The limit removes the function from the plan, since the tests have no Python worker. */
+  @Test
+  void comparesTheColumnNamesThatPandasReceives() {
+    UserDefinedPythonFunction function =
+        new UserDefinedPythonFunction(
+            "function",
+            new SimplePythonFunction(
+                encodePickle("N"), Map.of(), List.of(), "python", "3.12", List.of(), null),
+            StructType.fromDDL("id BIGINT"),
+            PythonEvalType.SQL_MAP_PANDAS_ITER_UDF(),
+            true);
+    assertOnlyRetryIsSkipped(
+        day -> {
+          var rows =
+              (org.apache.spark.sql.classic.Dataset<Row>)
+                  spark.range(1).selectExpr("id AS day" + day);
+          return rows.mapInPandas(
+                  function.apply(asScala(List.of(rows.col("day" + day))).toSeq()), false, null)
+              .limit(0);
+        });
+  }
+
+  @Test
+  void comparesTheRddOfACachedDataFrame() {
+    writeInput("input");
+    assertOnlyRetryIsSkipped(
+        day -> {
+          spark.catalog().clearCache();
+          return convertToRdd(
+              spark
+                  .read()
+                  .parquet(directory + "/input")
+                  .selectExpr("id + " + day + " AS id")
+                  .cache());
+        });
   }
 
   @Test

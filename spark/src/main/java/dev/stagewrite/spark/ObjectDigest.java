@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.util.AccumulatorV2;
 import org.apache.spark.util.Utils;
 
@@ -119,6 +120,8 @@ final class ObjectDigest {
         return "Broadcast";
       } else if (value instanceof PythonFunction function) {
         return PythonDigest.computeFunctionDigest(function);
+      } else if (value instanceof Metadata metadata) {
+        return metadata.json(); // Its serialized form has a lazily computed hash code.
       } else if (value instanceof AccumulatorV2 || value instanceof SparkSession) {
         return value.getClass().getName();
       }

@@ -15,6 +15,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -58,6 +60,10 @@ final class QueryDigest {
   private static final Pattern IGNORED_OPTION =
       Pattern.compile(
           ".*(secret|password|token|credential|access.?key).*|lowerbound|upperbound|numpartitions");
+
+  /** Operators whose functions address their input columns by name. */
+  private static final Pattern NAME_READING_OPERATOR =
+      Pattern.compile("InPandas|InArrow|InPySpark");
 
   private final ObjectDigest digest = new ObjectDigest();
 
@@ -157,6 +163,9 @@ final class QueryDigest {
       return;
     }
     digest.addText(operator.nodeName() + "/" + operator.children().size());
+    if (NAME_READING_OPERATOR.matcher(operator.nodeName()).find()) {
+      asJava(operator.children()).forEach(child -> addValue(List.of(child.schema().fieldNames())));
+    }
     if (operator instanceof CTERelationDef definition) {
       addId("cte " + definition.id());
     } else if (operator instanceof CTERelationRef reference) {
@@ -184,7 +193,7 @@ final class QueryDigest {
       addTable(scan);
     } else if (operator instanceof HiveTableRelation scan) {
       nameColumns(scan);
-      digest.addText(scan.tableMeta().qualifiedName());
+      addCatalogTable(scan.tableMeta());
     } else {
       addFields(operator);
     }
@@ -197,9 +206,16 @@ final class QueryDigest {
         .forEach(column -> nameById.put(column.exprId(), sourceCount + "." + column.name()));
   }
 
+  private void addCatalogTable(CatalogTable table) {
+    digest.addText(table.qualifiedName());
+    if (table.tableType().equals(CatalogTableType.EXTERNAL())) {
+      digest.addText(table.storage().locationUri().toString());
+    }
+  }
+
   private void addRelation(LogicalRelation scan) {
     if (scan.catalogTable().isDefined()) {
-      digest.addText(scan.catalogTable().get().qualifiedName());
+      addCatalogTable(scan.catalogTable().get());
     } else if (scan.relation() instanceof HadoopFsRelation files) {
       digest.addClass(files.fileFormat().getClass().getName());
       Map<String, String> options = new HashMap<>(asJava(files.options()));

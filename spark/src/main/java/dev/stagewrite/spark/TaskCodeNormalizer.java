@@ -25,6 +25,7 @@ import org.apache.spark.sql.catalyst.trees.Origin;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.execution.BaseSubqueryExec;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -69,6 +70,9 @@ final class TaskCodeNormalizer {
     }
     if (value instanceof TreeNode<?> node) {
       return listFields(node).toArray();
+    }
+    if (value instanceof CachedRDDBuilder cache) {
+      return cache.serializer(); // Its name has generated ids, and its plan is in the lineage.
     }
     if (value instanceof CodeAndComment code) {
       return normalizeCode(code.body());
