@@ -171,6 +171,11 @@ class CsvMisreadTest extends InputTestBase {
             "a,x,10\nb,x,30\n,x,40\nMin,x,10\nMax,x,30\nstd,x,14.14\nSTD,x,10.0",
             "a,x,10\nb,x,30\n,x,40\n2027,Average,20\n2027,Count,2",
             "a,x,10\nb,x,30\n,x,40\n,Average per day,1.29",
+            "a,x,10\nb,x,0\nc,x,30\n2027,Average,13.33\n2027,Total,40",
+            "a,x,10\nb,x,15\nc,x,35\n2027,Median,15\n2027,Total,60",
+            "a,x,10\nb,x,15\nc,x,35\n,x,60\n2027,Median,15",
+            "a,x,10\nb,x,0\nc,x,30\n,x,40\nStd,x,15.28",
+            "a,x,10\nb,x,30\n2027,Count,7\nTotal,x,40",
             "a,x,10\nb,x,30\nMax,x,30\nTotal,x,40")) {
       assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
     }

@@ -31,6 +31,10 @@ final class CsvTotalDetector {
   /** Statistics that are also names, units and codes. */
   private static final Pattern ABBREVIATION_PATTERN = Pattern.compile("(?i)min|max|std");
 
+  /** Words that name a statistic in any cell, and are no unit or code. */
+  private static final Pattern AVERAGE_PATTERN =
+      Pattern.compile("(?iu)(average|mean|median|mittelwert|durchschnitt|moyenne|promedio)[.:]?");
+
   /** Bounds the memory of {@link #amounts}. */
   private static final int MAXIMUM_AMOUNT_COUNT = 1000;
 
@@ -57,6 +61,9 @@ final class CsvTotalDetector {
 
   /** The sum without the rows that are statistics. */
   private Sum totalWithoutStatistics = Sum.EMPTY;
+
+  /** The sum without any row that has the name of a statistic, confirmed or not. */
+  private Sum totalWithoutStatisticWords = Sum.EMPTY;
 
   private CsvStatistics statistics = CsvStatistics.EMPTY;
 
@@ -109,22 +116,33 @@ final class CsvTotalDetector {
       return RowKind.DATA;
     }
     String key = row.cells().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();
-    return STATISTIC_PATTERN.matcher(key).matches() && !ABBREVIATION_PATTERN.matcher(key).matches()
+    return (STATISTIC_PATTERN.matcher(key).matches()
+                && !ABBREVIATION_PATTERN.matcher(key).matches())
+            || row.hasMatchingCell(AVERAGE_PATTERN)
         ? RowKind.STATISTIC
         : RowKind.POSSIBLE_STATISTIC;
   }
 
   /** Adds the cell of {@code row} in this column. {@code kind} is {@link #classifyRow}. */
   void addCell(CsvRow row, CsvFormat.@Nullable Value value, RowKind kind) {
-    if (value == null || !value.isNumber() || new BigDecimal(value.text()).signum() == 0) {
+    if (value == null || !value.isNumber()) {
       return;
     }
     BigDecimal amount = new BigDecimal(value.text());
+    if (amount.signum() == 0) {
+      statistics = kind == RowKind.DATA ? statistics.addAmount(0) : statistics;
+      return;
+    }
     boolean isLabelled = kind == RowKind.TOTAL;
     if (isLabelled
-        && Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics)
-            .anyMatch(sum -> sum.approximatesAmount(amount))) {
+        && (Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics)
+                .anyMatch(sum -> sum.approximatesAmount(amount))
+            || (totalWithoutStatisticWords.addendCount() > 1
+                && totalWithoutStatisticWords.approximatesAmount(amount)))) {
       throw createException(row);
+    }
+    if (kind == RowKind.DATA || isLabelled) {
+      totalWithoutStatisticWords = totalWithoutStatisticWords.addAmount(amount);
     }
     boolean isStatistic =
         kind == RowKind.STATISTIC || (kind == RowKind.POSSIBLE_STATISTIC && isStatistic(amount));
