@@ -416,6 +416,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [unsampled-backfill](bug-unsampled-backfill.md) | A backfill between the sampled batches multiplied files |
 | [where-with-collated-result](bug-where-with-collated-result.md) | `--where` accepted rows that matched only under a collation |
 | [worker-losses-stop-job](bug-worker-losses-stop-job.md) | Preemptions and one crashing worker stopped a healthy job |
+| [csv-total-after-median](bug-csv-total-after-median.md) | A CSV total was published after an average or a median |
+| [range-read-hashes-body](bug-range-read-hashes-body.md) | A range read of a 0.1.0 body hashed the whole body |
+| [spark-evicted-stages](bug-spark-evicted-stages.md) | A Spark write cleared an intact cache after many stages |
+| [spark-refused-retries](bug-spark-refused-retries.md) | True retries of a committed Spark job were refused |
+| [spark-self-read-call-sites](bug-spark-self-read-call-sites.md) | A Spark overwrite replaced a commit after more forms of indirect read |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

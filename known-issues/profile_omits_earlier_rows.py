@@ -1,0 +1,24 @@
+"""A profile omits the rows of the batches that ran before a failover or a resumption.
+
+Control: one run stages and commits the job.
+"""
+
+import json
+
+from support.commands import run_checked
+from support.nodes import Cluster
+from support.scenario import IS_CONTROL, require_setup
+
+TABLE = "s3://warehouse/invoices"
+ARGUMENTS = ("run", "--table", TABLE, "--job-id", "nightly", "--sql", "FROM range(10)")
+
+cluster = Cluster()
+if not IS_CONTROL:
+    run_checked(*ARGUMENTS, "--no-commit", environment=cluster.environment)
+run_checked(*ARGUMENTS, environment=cluster.environment)
+status, text = cluster.coordinator.send_request(
+    "POST", "/api/v1/profile", {"table": TABLE, "jobId": "nightly"}
+)
+require_setup(status == 200, f"the profile request has status={status}: {text}")
+row_count = int(json.loads(text)["stages"][-1]["rowCount"])
+assert row_count == 10, f"the profile omits rows: row_count={row_count}, expected 10"
