@@ -3,6 +3,7 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.time.Duration;
@@ -161,6 +162,9 @@ public final class JobOpener {
     StateReconciler.Reconciled found = new StateReconciler(table, jobId).reconcileState();
     if (found.observation().isPresent()) {
       return;
+    }
+    if (found.head().isEmpty() && !table.isInCatalog()) {
+      NewTableChecker.checkLocation(table);
     }
     long nowMillis = table.getEnvironment().clock().millis();
     new JobStateMachine(table, jobId)

@@ -14,6 +14,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
@@ -409,6 +410,10 @@ class TableCopierTest {
     fixture.table.writeFile(metadataFile, "{}".getBytes(UTF_8));
     assertThatThrownBy(() -> fixture.commitJob("first", APPEND, "a"))
         .isInstanceOf(StagewriteException.class);
+    assertFailure(
+        () -> new JobOpener(fixture.table).abortUnopenedJob("second", "hash", "test"),
+        ErrorCode.INVALID_INPUT,
+        "another engine's table");
     assertFailure(() -> new TableDropper(fixture.table).dropTable(false), ErrorCode.INVALID_INPUT);
     assertThat(fixture.store.getObjects()).containsKey(metadataFile);
   }
