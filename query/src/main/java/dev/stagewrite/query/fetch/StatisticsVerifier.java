@@ -114,10 +114,31 @@ final class StatisticsVerifier {
     // NaN is DuckDB's greatest number, and has invalidated both bounds of some writers.
     boolean hasNan = type.getKind() != Kind.VARCHAR && maximum != null && maximum.endsWith("nan");
     return new ValueRange(
-        hasNan ? null : ValueRange.ofConstant(type, row.getString(columnIndex)).lower(),
-        ValueRange.ofConstant(type, maximum).upper(),
+        hasNan ? null : parseExtreme(type, row.getString(columnIndex), true),
+        parseExtreme(type, maximum, false),
         row.getBoolean(columnIndex + 2),
         row.getBoolean(columnIndex + 3));
+  }
+
+  /**
+   * Returns a minimum or maximum. An infinity, or a year outside 1 to 9999, becomes a finite value
+   * that is less extreme, so that it cannot contradict true statistics.
+   */
+  private static @Nullable Object parseExtreme(
+      SqlType type, @Nullable String text, boolean isMinimum) {
+    Object value = ValueRange.ofConstant(type, text).lower();
+    if (value != null
+        || text == null
+        || text.endsWith("nan")
+        || isMinimum != (text.startsWith("-") || text.contains("(BC)"))) {
+      return value;
+    }
+    return switch (type.getKind()) {
+      case FLOAT, DOUBLE -> ValueRange.ofConstant(type, isMinimum ? "-3e38" : "3e38").lower();
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          ValueRange.ofConstant(SqlType.DATE, isMinimum ? "0001-01-02" : "9999-12-30").lower();
+      default -> null;
+    };
   }
 
   private static boolean isWithinRange(ValueRange actual, ValueRange expected) {

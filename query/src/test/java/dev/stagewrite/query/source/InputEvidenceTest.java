@@ -17,6 +17,7 @@ import dev.stagewrite.core.testing.InMemoryObjectStore;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -135,6 +136,41 @@ class InputEvidenceTest extends InputTestBase {
         });
     assertThatThrownBy(() -> readVerifiedRows(3))
         .hasMessageContainingAll("0.parquet", "contradict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void verifiesExtremesThatHaveNoIsoText(int sign) throws IOException {
+    for (int leafIndex = 0; leafIndex < 3; leafIndex++) {
+      Path path =
+          fixture.writeGroups(
+              "0.parquet",
+              "optional int32 day (DATE); optional int64 time (TIMESTAMP(MICROS,true)); optional double volume;",
+              List.of(
+                  row -> row.append("day", 1).append("time", 1L).append("volume", 1d),
+                  row ->
+                      row.append("day", sign << 23)
+                          .append("time", (long) sign << 59)
+                          .append("volume", sign * Double.POSITIVE_INFINITY)));
+      assertThat(readVerifiedRows(2)).hasSize(2);
+      int damagedIndex = leafIndex;
+      fixture.editFooter(
+          path,
+          footer -> {
+            Statistics statistics =
+                footer
+                    .getRow_groups()
+                    .get(0)
+                    .getColumns()
+                    .get(damagedIndex)
+                    .getMeta_data()
+                    .getStatistics();
+            byte[] bound = sign > 0 ? statistics.getMin_value() : statistics.getMax_value();
+            statistics.setMin_value(bound).setMax_value(bound);
+          });
+      assertThatThrownBy(() -> readVerifiedRows(2)).hasMessageContaining("contradict");
+      Files.delete(path);
+    }
   }
 
   private static void addValues(Group row, int value) {
