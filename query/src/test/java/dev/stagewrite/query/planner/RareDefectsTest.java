@@ -33,6 +33,8 @@ class RareDefectsTest extends GuardedQueryTestBase {
           SELECT DISTINCT json_extract_string(document, ['a"/b', '$."x".y'])::VARCHAR FROM t => [2, 5]
           SELECT json_merge_patch(['5', '{"c": 1}'][id + 1], '{"a": null, "b": 1}', '{"d": null}')::VARCHAR FROM t => {"b":1};{"c":1,"b":1}
           SELECT id, ends_with(lower(word COLLATE nocase), 'z'), prefix(lower(word COLLATE nocase), lower(word)) FROM t => 0|true|true;1|false|true
+          SELECT id, x::VARCHAR FROM (SELECT id, [[INTERVAL 1 MONTH, INTERVAL 30 DAY][id + 1]] AS l FROM t), unnest(l) u(x) => 0|1 month;1|30 days
+          SELECT day(ts.date_add(INTERVAL '1 month -1 second')) FROM (SELECT TIMESTAMPTZ '2027-03-01' + to_days(id) AS ts FROM t) => 31;1
           SELECT id, isnan(id + round('nan'::DOUBLE)) FROM t => 0|true;1|true
           SELECT id, word COLLATE nocase > ANY (SELECT word FROM t), s > ANY (SELECT s FROM t), id::DOUBLE >= ALL (SELECT id FROM t) FROM t => 0|true|false|false;1|false|true|true
           SELECT word, unnest(s) FROM t ORDER BY word COLLATE nocase LIMIT 1 => f|1|n1
