@@ -11,6 +11,7 @@ import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
+import dev.stagewrite.query.guard.AggregateOrderGuard;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.RangeJoinGuard;
@@ -57,7 +58,10 @@ final class QueryRerun {
         new InputFetcher(job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot());
     List<FetchedInput> inputs = new ArrayList<>();
     try (Engine engine =
-        plan.session().openEngine(EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()))) {
+        plan.session()
+            .openEngine(
+                AggregateOrderGuard.limitThreads(
+                    EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()), plan.sql()))) {
       for (PinnedInput plannedInput : plan.readInputs(job)) {
         Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());
         PinnedInput input =
@@ -85,7 +89,7 @@ final class QueryRerun {
         optimizers.add("expression_rewriter");
       }
       engine.enableOnlyOptimizers(optimizers);
-      sql = RangeJoinGuard.rewriteSql(engine, sql);
+      sql = RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql));
       PhysicalSettings.chooseSettings(engine, sql, optimizers).applySettings(engine);
       return RowChecksum.compute(engine, sql, columns);
     } finally {

@@ -4,6 +4,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.AggregateOrderGuard;
 import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.RangeJoinGuard;
 import dev.stagewrite.query.type.SqlType;
@@ -31,7 +32,8 @@ public record QueryResult(
   static QueryResult read(Engine engine, String sql, List<Column> columns, int rowLimit) {
     String limitedSql =
         "SELECT CAST(COLUMNS(*) AS VARCHAR) "
-            + Sql.formatSubquery(RangeJoinGuard.rewriteSql(engine, sql))
+            + Sql.formatSubquery(
+                RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql)))
             + " LIMIT "
             + (rowLimit + 1L);
     PhysicalSettings.chooseSettings(engine, limitedSql, Optimizers.ALLOWED).applySettings(engine);

@@ -18,6 +18,7 @@ import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
+import dev.stagewrite.query.guard.AggregateOrderGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
@@ -112,7 +113,8 @@ public final class TableQuery implements QueryEvaluator {
     // A planning process is killed at twice its heap, so the engine must spill before that.
     try (Engine engine =
         session.openEngine(
-            EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot())
+            AggregateOrderGuard.limitThreads(
+                    EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot()), request.sql())
                 .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
       Map<String, InputSource> sources = version.openSources(engine, request.sql(), request.sql());
       return new LocalQuery(environment, engine, request.sql(), sources)

@@ -1,0 +1,22 @@
+# last() and string_agg() lost the order of their rows
+
+**Found by** an independent tester (a model) of the core. 0.2.0 has it too.
+
+**Symptom.** Once a `GROUP BY` spilled, `last()` published the first row's dates and numbers beside the last row's text, and `string_agg` rotated its
+values. A local check, `query` and `verify --rerun` ignored a sorted subquery's order in `first()` and `last()`, so a check passed on bad rows.
+
+**Cause.** DuckDB merges the fixed-size states of `last()` like those of `first()`. It merges the states that are still in memory before the earlier,
+exported ones, which affects every state with text or a list. Local queries also merged the states of all cores.
+
+**Fix.** `AggregateOrderGuard` rewrites the SQL that an engine is about to run, so it covers stages, undivided jobs, stored plans and local queries. A
+grouped call selects or sorts by `nextval` of a temporary sequence, which needs no column and so works above any `FROM`. A local query with such a
+function has one thread.
+
+**Test.** `AggregateOrderTest`. Without the fix, `last` was 0 for 2 after a spill, and a local `first` 16,860 for 999,900.
+
+**Rejected.** `list(x ORDER BY n)` ran out of memory at 120 MB on 2.1 million rows that plain `list` spills, so the values and their numbers are two lists.
+
+**Cost.** Such aggregates are slower, and the local query has no parallelism. Other SQL is only searched for their names.
+
+**Open.** `any_value`, `lttb`, the `variant_group` functions and `DISTINCT ON` without `ORDER BY` are not rewritten. From DuckDB's code, a spill can reorder
+their rows; that was not reproduced.
