@@ -16,7 +16,7 @@ function has one thread.
 
 **Rejected.** `list(x ORDER BY n)` ran out of memory at 120 MB on 2.1 million rows that plain `list` spills, so the values and their numbers are two lists.
 
-**Cost.** Such aggregates are slower, and the local query has no parallelism. Other SQL is only searched for their names.
+**Cost.** On 2.1 million rows in 700,000 groups, in single runs on a busy machine, `last` took 1.5 to 2.4 times as long and `string_agg` 2.8 to 3.8 times. The local query has no parallelism. Other SQL is only searched for their names.
 
 **Open.** `any_value`, `lttb`, the `variant_group` functions and `DISTINCT ON` without `ORDER BY` are not rewritten. From DuckDB's code, a spill can reorder
 their rows; that was not reproduced.
