@@ -117,15 +117,23 @@ record LeafStatistics(
                             "struct_extract(%s, %s)"
                                 .formatted(value, Sql.quoteLiteral(child.name())),
                             function)
-                        : "list_aggregate(list_transform(%s(%s), lambda item: %s), '%s')"
-                            .formatted(
-                                listFunction,
-                                value,
-                                formatInner.apply("item", function),
-                                function)));
+                        : formatListExtreme(
+                            listFunction + "(" + value + ")",
+                            formatInner.apply("item", function),
+                            function)));
       }
     }
     return leaves;
+  }
+
+  /** {@code list_transform} copies the elements, so a list of primitive values is read directly. */
+  private static String formatListExtreme(String listSql, String itemSql, String function) {
+    return "list_aggregate(%s, '%s')"
+        .formatted(
+            itemSql.equals("item")
+                ? listSql
+                : "list_transform(%s, lambda item: %s)".formatted(listSql, itemSql),
+            function);
   }
 
   private static Optional<ValueRange> readRange(
