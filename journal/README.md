@@ -421,6 +421,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-evicted-stages](bug-spark-evicted-stages.md) | A Spark write cleared an intact cache after many stages |
 | [spark-refused-retries](bug-spark-refused-retries.md) | True retries of a committed Spark job were refused |
 | [spark-self-read-call-sites](bug-spark-self-read-call-sites.md) | A Spark overwrite replaced a commit after more forms of indirect read |
+| [aggregate-order-after-spill](bug-aggregate-order-after-spill.md) | last() and string_agg() lost the order of their rows |
+| [python-paused-coordinator](bug-python-paused-coordinator.md) | An Airflow task waited for a paused coordinator |
+| [rewrite-accepts-extreme-value](bug-rewrite-accepts-extreme-value.md) | A rewrite accepted a damaged value far outside its bounds |
+| [spark-digest-omissions](bug-spark-digest-omissions.md) | Spark skipped two kinds of other query, and refused a retry of local rows |
+| [verification-of-long-lists](bug-verification-of-long-lists.md) | The verification of another engine's long lists ran out of memory |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -50,6 +50,7 @@ class Node:
         self.port = reserve_port()
         self.url = f"http://127.0.0.1:{self.port}"
         self.arguments = [role, "--port", self.port, *options]
+        self.launcher = LAUNCHER
         self.heap_size = heap_size
         self.environment: Environment = {}
         self.directory = directory / name
@@ -58,7 +59,7 @@ class Node:
     def start_process(self) -> None:
         with self.log_path.open("a") as log_file:
             self.process = subprocess.Popen(
-                [LAUNCHER, *map(str, self.arguments)],
+                [self.launcher, *map(str, self.arguments)],
                 cwd=directory,
                 stdout=log_file,
                 stderr=log_file,
