@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.RecvByteBufAllocator.DelegatingHandle;
 import io.netty.channel.RecvByteBufAllocator.ExtendedHandle;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -21,6 +22,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
   private long contentLength;
 
   private boolean isEnabled;
+  private long readAtNanos = System.nanoTime();
 
   private ChunkReceiver() {}
 
@@ -112,6 +115,17 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
     request.resume();
   }
 
+  /** Returns the time since the connection of {@code request} last received a byte. */
+  public static long getIdleMillis(HttpServerRequest request) {
+    Channel channel = getChannel(request.connection());
+    long idleMillis =
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - channel.attr(KEY).get().readAtNanos);
+    // Only the kernel knows of the bytes below the receive watermark.
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? Math.min(idleMillis, socket.tcpInfo().lastDataRecv())
+        : idleMillis;
+  }
+
   private static Channel getChannel(HttpConnection connection) {
     return ((ConnectionBase) connection).channel();
   }
@@ -148,6 +162,7 @@ public final class ChunkReceiver extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    readAtNanos = System.nanoTime();
     watermark.updateWatermark(context.channel(), isEnabled ? contentLength - bodyOffset : 0);
     context.fireChannelReadComplete();
   }

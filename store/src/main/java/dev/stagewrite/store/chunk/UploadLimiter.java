@@ -3,6 +3,7 @@ package dev.stagewrite.store.chunk;
 import dev.stagewrite.store.backend.StoreException;
 import io.vertx.core.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -11,8 +12,13 @@ import java.util.function.Supplier;
  * peers take at most three quarters of it. Thread-safe.
  */
 public final class UploadLimiter {
+  /** Identifies a refusal, also within the failure of an upload that its replicas refused. */
+  private static final String REFUSAL_SUFFIX = " uploads, the limit for its -Xmx";
+
+  private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private final int maximumUploadCount;
   private final Semaphore permits;
+  private volatile long refusedAtNanos = System.nanoTime() - SATURATION_NANOS;
 
   private UploadLimiter(int quarterCount) {
     maximumUploadCount =
@@ -35,14 +41,25 @@ public final class UploadLimiter {
    */
   public <T> Future<T> admitUpload(Supplier<Future<T>> upload) {
     if (!permits.tryAcquire()) {
+      refusedAtNanos = System.nanoTime();
       return Future.failedFuture(
           new StoreException(
-              503,
-              "SlowDown",
-              "the node is receiving " + maximumUploadCount + " uploads, the limit for its -Xmx"));
+              503, "SlowDown", "the node is receiving " + maximumUploadCount + REFUSAL_SUFFIX));
     }
     return Future.succeededFuture()
         .compose(unused -> upload.get())
-        .andThen(unused -> permits.release());
+        .andThen(
+            result -> {
+              permits.release();
+              if (result.failed()
+                  && String.valueOf(result.cause().getMessage()).contains(REFUSAL_SUFFIX)) {
+                refusedAtNanos = System.nanoTime();
+              }
+            });
+  }
+
+  /** Returns whether no permit is free, or this node or a replica has just refused an upload. */
+  public boolean isSaturated() {
+    return permits.availablePermits() == 0 || System.nanoTime() - refusedAtNanos < SATURATION_NANOS;
   }
 }

@@ -4,8 +4,10 @@ import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Base64;
@@ -13,6 +15,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,8 @@ final class RequestBody {
   private static final int MD5_LIMIT_BYTES = 64 << 10;
   // The backend buffers by itself, and leaves an append incomplete only as backpressure.
   private static final long PENDING_LIMIT_BYTES = 256 << 10;
+  private static final long STALL_TIMEOUT_MILLIS = 5000;
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 1000;
   private final S3Request request;
   private final long sizeBytes;
   private final String payloadHash;
@@ -38,6 +44,7 @@ final class RequestBody {
   private long receivedBytes;
   private long pendingBytes;
   private boolean isPaused;
+  private long resumedAtNanos;
 
   /** The ETag of a verified body, and its checksums by header name. */
   record Verified(String etag, Map<String, String> checksums) {}
@@ -104,16 +111,47 @@ final class RequestBody {
 
   /**
    * Passes the decoded bytes to {@code writer}. They are verified only when the result succeeds.
+   * Fails with 503 if the sender stalls while {@code isSaturated} is true.
    */
-  Future<Verified> writeTo(ValueWriter writer) {
+  Future<Verified> writeTo(ValueWriter writer, BooleanSupplier isSaturated) {
     if (decoder == null && sizeBytes >= ChunkPool.SMALL_CHUNK_BYTES) {
       ChunkReceiver.enableChunks(request.getHttp());
     }
-    return streamTo(writer::appendData);
+    Future<Verified> verified = streamTo(writer::appendData);
+    if (sizeBytes > BodyId.INLINE_LIMIT_BYTES) {
+      Vertx vertx = Vertx.currentContext().owner();
+      long timerId =
+          vertx.setPeriodic(
+              STALL_CHECK_INTERVAL_MILLIS,
+              unused -> {
+                if (isSaturated.getAsBoolean()) {
+                  abortIfStalled();
+                }
+              });
+      verified.onComplete(unused -> vertx.cancelTimer(timerId));
+    }
+    return verified;
+  }
+
+  /** The time for which this node has paused the request does not count as a stall. */
+  private void abortIfStalled() {
+    HttpServerRequest http = request.getHttp();
+    if (!isPaused
+        && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - resumedAtNanos) >= STALL_TIMEOUT_MILLIS
+        && ChunkReceiver.getIdleMillis(http) >= STALL_TIMEOUT_MILLIS
+        && result.tryFail(
+            S3Error.SLOW_DOWN.createException(
+                "No byte of the body arrived for "
+                    + STALL_TIMEOUT_MILLIS
+                    + " ms, and the store is at its limit of concurrent uploads"))) {
+      // An open connection would keep its partly filled chunk.
+      http.connection().close();
+    }
   }
 
   private Future<Verified> streamTo(Function<Buffer, Future<Void>> dataSink) {
     sink = dataSink;
+    resumedAtNanos = System.nanoTime();
     if (sizeBytes <= MD5_LIMIT_BYTES
         || checksums.isEmpty()
         || request.getHeader("content-md5") != null) {
@@ -176,6 +214,7 @@ final class RequestBody {
                   && pendingBytes <= PENDING_LIMIT_BYTES / 2
                   && !result.future().isComplete()) {
                 isPaused = false;
+                resumedAtNanos = System.nanoTime();
                 ChunkReceiver.resumeRequest(request.getHttp());
               }
             });

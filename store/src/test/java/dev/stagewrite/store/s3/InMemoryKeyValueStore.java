@@ -33,6 +33,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   volatile boolean isReady = true;
   volatile BiFunction<WriteStream<Buffer>, Buffer, Future<Void>> valueSender = WriteStream::end;
 
+  volatile Supplier<Future<Void>> appendResult = () -> runLater(() -> null);
   volatile Consumer<String> commitListener = key -> {};
 
   private <T> Future<T> runLater(Supplier<T> action) {
@@ -73,7 +74,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
       @Override
       public Future<Void> appendData(Buffer data) {
         value.appendBuffer(data);
-        return runLater(() -> null);
+        return appendResult.get();
       }
 
       @Override
