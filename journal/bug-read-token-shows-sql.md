@@ -6,7 +6,7 @@
 
 **Cause.** One token opens the catalog, the status page and the profiles.
 
-**Fix.** Unless a request has the full token, `SqlRedactor` empties a profile's `sql`, and cuts DuckDB's excerpt and a check's text and rows from every failure. A standby forwards the client's own credential.
+**Fix.** Unless a request has the full token, `SqlRedactor` empties a profile's `sql`, and cuts DuckDB's excerpt, a check's text and rows, and the condition of `--where` from every failure. A second tester found that the first fix missed the condition, and checks that do not bind. A standby forwards the client's own credential.
 
 **Test.** `StatusPageTest.showsSqlOnlyWithTheFullToken` and `omitsSqlFromFailuresForTheReadToken` failed with the SQL in the response. Two tests that read the SQL with the read token now use the full token for it.
 

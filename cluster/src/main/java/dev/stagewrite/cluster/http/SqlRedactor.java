@@ -8,9 +8,11 @@ import java.util.regex.Pattern;
 
 /** Removes jobs' SQL from the responses to requests that have only the read token. */
 final class SqlRedactor {
-  /** DuckDB's excerpt of a query, or the text and the rows of a check. Both end a message. */
+  /** A message from the start of DuckDB's excerpt of a query, of a check or of a row condition. */
   private static final Pattern QUOTED_SQL =
-      Pattern.compile("(\\n\\nLINE \\d+| Check): .*", Pattern.DOTALL);
+      Pattern.compile(
+          "((\\n\\nLINE \\d+| Check): |(?<=Cannot run the check|The condition|does not satisfy --where) ).*",
+          Pattern.DOTALL);
 
   private SqlRedactor() {}
 

@@ -96,7 +96,19 @@ class StatusPageTest {
             "its check returned",
             cluster
                 .createRequest("result", "check", 1, "FROM events")
-                .withChecks(List.of("SELECT 'confidential' FROM t")));
+                .withChecks(List.of("SELECT 'confidential' FROM t")),
+            "Cannot run the check",
+            cluster
+                .createRequest("result", "invalid", 1, "FROM events")
+                .withChecks(List.of("SELECT 'confidential', misspelled FROM t")),
+            "does not satisfy --where",
+            cluster
+                .createRequest("result", "where", 1, "SELECT 'a' AS name FROM events")
+                .withWhere("name = 'confidential'"),
+            "The condition",
+            cluster
+                .createRequest("result", "type", 1, "SELECT 'a' AS name FROM events")
+                .withWhere("name || 'confidential'"));
     CoordinatorClient reader =
         new CoordinatorClient(
             new ClusterAccess(cluster.getEndpoints(), ClusterFixture.READ_TOKEN, null));
