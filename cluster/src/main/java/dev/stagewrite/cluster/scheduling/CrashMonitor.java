@@ -43,9 +43,13 @@ final class CrashMonitor {
     }
     // The other running batches of a job with a suspect may crash workers as well.
     boolean ranSuspectJob =
-        started.stream().anyMatch(delivery -> getCrashes(delivery).hasSuspect());
+        ranSuspect || started.stream().anyMatch(delivery -> getCrashes(delivery).isIsolating());
+    boolean isOldest = findOldestWorker(worker).equals(worker);
     for (JobSchedule job : dispatcher.jobs) {
-      job.crashes.restartBackoff(nowNanos);
+      // Losses of younger workers with another job's batch could extend a backoff without limit.
+      if (isOldest || started.stream().anyMatch(delivery -> job.equals(delivery.job))) {
+        job.crashes.restartBackoff(nowNanos);
+      }
       if (!ranSuspectJob) {
         job.crashes.clearSuspect();
       } else if (!ranSuspect) {

@@ -6,7 +6,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * preemptions reach any count. So a job with a suspect batch backs off for longer than that batch
  * ever ran, and then runs only that batch, as a probe. A crash is attributed to the batch if the
  * worker survived the backoff, and was then lost within a shorter time.
+ *
+ * <p>Any worker may hang or be busy. So the isolation, which is the backoff and the probe, and the
+ * avoidance of a worker both have a timeout that depends on no other worker.
  */
 final class CrashTracker {
   private static final int SUSPECT_LOSS_COUNT = 4;
@@ -22,12 +27,29 @@ final class CrashTracker {
   /** A batch avoids the name of a worker with which it was lost this often. */
   private static final int AVOIDANCE_LOSS_COUNT = 2;
 
+  /** A worker that has been registered this long is not in a crash loop, and is not avoided. */
+  private static final long STABLE_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Measured from the last loss of the batch. */
+  private static final long AVOIDANCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The part of the isolation in which a probe may wait for a slot, also for a preemption. */
+  private static final long PROBE_QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final JobSchedule job;
   private final Map<Integer, Losses> lossesByIndex = new HashMap<>();
   private Collection<WorkerSession> workers = List.of();
   private @Nullable Integer suspectIndex;
   private int failedProbeCount;
+
+  /** Lengthens the isolation, so that a batch that cannot be tested crashes workers less often. */
+  private int isolationTimeoutCount;
+
   private long backoffStartNanos;
+  private long lastUpdateNanos;
+
+  /** Whether the backoff has yet to start, because no worker has been available since the loss. */
+  private boolean isAwaitingWorker;
 
   /** Null without a suspect, and during the backoff. */
   private @Nullable WorkerSession probeWorker;
@@ -38,9 +60,11 @@ final class CrashTracker {
     private long lastLossNanos;
     private long maximumRunNanos;
 
-    boolean isAvoided(WorkerSession worker) {
-      return workerNamesByAssignmentId.values().stream().filter(worker.name::equals).count()
-          >= AVOIDANCE_LOSS_COUNT;
+    boolean isAvoided(WorkerSession worker, long nowNanos) {
+      return nowNanos - worker.registeredAtNanos < STABLE_UPTIME_NANOS
+          && nowNanos - lastLossNanos < AVOIDANCE_TIMEOUT_NANOS
+          && workerNamesByAssignmentId.values().stream().filter(worker.name::equals).count()
+              >= AVOIDANCE_LOSS_COUNT;
     }
   }
 
@@ -58,8 +82,13 @@ final class CrashTracker {
     long runNanos = nowNanos - delivery.startedAtNanos;
     if (isSuspect(index)
         && runNanos < getBackoffNanos()
-        && hasSurvivedBackoff(delivery.worker, delivery.startedAtNanos)) {
+        && hasSurvivedBackoff(delivery.worker, delivery.startedAtNanos)
+        && (!hasIsolationTimedOut(delivery.startedAtNanos)
+            || findOldestWorker().equals(Optional.of(delivery.worker)))) {
       failedProbeCount++;
+    }
+    if (isSuspect(index) && hasIsolationTimedOut(delivery.startedAtNanos)) {
+      isolationTimeoutCount++;
     }
     losses.workerNamesByAssignmentId.put(delivery.assignment.id(), delivery.worker.name);
     losses.lastLossNanos = nowNanos;
@@ -71,6 +100,7 @@ final class CrashTracker {
     if (countLosses(batchIndex) >= SUSPECT_LOSS_COUNT) {
       if (!isSuspect(batchIndex)) {
         failedProbeCount = 0;
+        isolationTimeoutCount = 0;
       }
       suspectIndex = batchIndex;
       restartBackoff(nowNanos);
@@ -97,6 +127,7 @@ final class CrashTracker {
 
   void restartBackoff(long nowNanos) {
     backoffStartNanos = nowNanos;
+    isAwaitingWorker = true;
     probeWorker = null;
   }
 
@@ -117,17 +148,25 @@ final class CrashTracker {
    */
   void updateWorkers(Collection<WorkerSession> registeredWorkers, long nowNanos) {
     workers = registeredWorkers;
+    lastUpdateNanos = nowNanos;
     if (suspectIndex != null && !job.isMissing(suspectIndex)) {
       clearSuspect();
     } else if (suspectIndex != null) {
+      if (isAwaitingWorker) {
+        backoffStartNanos = nowNanos;
+        isAwaitingWorker =
+            workers.stream().noneMatch(worker -> worker.isAvailable() && job.isCompatible(worker));
+      }
       probeWorker =
-          workers.stream()
-              .filter(job::canRepeatOn)
-              .findFirst()
+          findOldestWorker()
               .filter(worker -> hasSurvivedBackoff(worker, nowNanos))
               .filter(worker -> !runsOtherSuspect(worker))
               .orElse(null);
     }
+  }
+
+  private Optional<WorkerSession> findOldestWorker() {
+    return workers.stream().filter(job::canRepeatOn).findFirst();
   }
 
   private boolean runsOtherSuspect(WorkerSession worker) {
@@ -144,17 +183,26 @@ final class CrashTracker {
 
   /** Returns whether a batch that was assigned before may go to {@code worker}. */
   boolean canRunOn(int batchIndex, WorkerSession worker) {
-    if (suspectIndex != null && !(isSuspectBlocked() && job.recovery.isLost(batchIndex))) {
+    if (isIsolating() && !(isSuspectBlocked() && job.recovery.isLost(batchIndex))) {
       return isSuspect(batchIndex) && worker.equals(probeWorker) && !runsOtherSuspect(worker);
     }
     Losses losses = lossesByIndex.get(batchIndex);
     return losses == null
-        || !losses.isAvoided(worker)
-        || workers.stream().filter(job::canRepeatOn).allMatch(losses::isAvoided);
+        || !losses.isAvoided(worker, lastUpdateNanos)
+        || workers.stream()
+            .filter(job::canRepeatOn)
+            .allMatch(other -> losses.isAvoided(other, lastUpdateNanos));
   }
 
-  boolean hasSuspect() {
-    return suspectIndex != null;
+  /** Returns whether the job runs only its probe. The evidence remains after the timeout. */
+  boolean isIsolating() {
+    return suspectIndex != null && !hasIsolationTimedOut(lastUpdateNanos);
+  }
+
+  /** A probe that has run for longer than the backoff cannot fail any more. */
+  private boolean hasIsolationTimedOut(long nowNanos) {
+    return nowNanos - backoffStartNanos
+        > 2 * getBackoffNanos() + (1 + isolationTimeoutCount) * PROBE_QUEUE_TIMEOUT_NANOS;
   }
 
   boolean isSuspect(int batchIndex) {
@@ -163,7 +211,7 @@ final class CrashTracker {
 
   /** Returns whether the suspect waits for lost exchange data, whose recomputation may then run. */
   boolean isSuspectBlocked() {
-    return suspectIndex != null && job.recovery.isBlocked(suspectIndex);
+    return suspectIndex != null && isIsolating() && job.recovery.isBlocked(suspectIndex);
   }
 
   boolean hasReachedLimit() {

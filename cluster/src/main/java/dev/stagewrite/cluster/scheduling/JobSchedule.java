@@ -163,7 +163,7 @@ public final class JobSchedule {
     if (recomputation != null || !canAssignTo(worker, nowNanos)) {
       return recomputation;
     }
-    if (crashes.hasSuspect()) {
+    if (crashes.isIsolating()) {
       OptionalInt probe = crashes.findProbe();
       return probe.isPresent() && crashes.canRunOn(probe.getAsInt(), worker)
           ? createRepeatedAssignment(probe.getAsInt(), ReplayCause.REDELIVERY)
@@ -252,7 +252,7 @@ public final class JobSchedule {
     if (crashes.isSuspectBlocked()) {
       return recovery.countQueued();
     }
-    if (crashes.hasSuspect()) {
+    if (crashes.isIsolating()) {
       return crashes.findProbe().isPresent() ? 1 : 0;
     }
     int count = retryQueue.size() + injectedQueue.size() + recovery.countQueued();

@@ -31,6 +31,7 @@ class WorkerCrashTest extends SchedulerFixture {
   private final Map<String, JobSchedule> jobsById = new HashMap<>();
   private final Map<Long, Integer> stepCountsByAssignmentId = new HashMap<>();
   private Predicate<Assignment> isFatal = assignment -> false;
+  private Predicate<FakeWorker> isHanging = worker -> false;
   private int slotCount = 1;
   private int batchStepCount = LONG_STEP_COUNT;
   private boolean hasStableNames = true;
@@ -84,6 +85,9 @@ class WorkerCrashTest extends SchedulerFixture {
     FakeWorker worker = pool.get(workerIndex);
     for (Assignment assignment : worker.held.stream().limit(slotCount).toList()) {
       int stepCount = stepCountsByAssignmentId.merge(assignment.id(), 1, Integer::sum);
+      if (isHanging.test(worker)) {
+        return;
+      }
       if (isFatal.test(assignment)) {
         if (stepCount >= CRASH_STEP_COUNT) {
           crashCount++;
@@ -263,6 +267,112 @@ class WorkerCrashTest extends SchedulerFixture {
     }
 
     assertThat(collectedIndexes).containsExactly(0);
+  }
+
+  /** Kills a worker {@code killCount} times, each one step after it has got a batch. */
+  private void killWorkerWithBatch(int workerIndex, int killCount) {
+    for (int count = 0; count < killCount; count++) {
+      for (int step = 0; step < 4000 && pool.get(workerIndex).held.isEmpty(); step++) {
+        runSteps(1, unused -> {});
+      }
+      assertThat(pool.get(workerIndex).held).as("attempts after %d kills", count).isNotEmpty();
+      runSteps(1, step -> {});
+      killWorkers(workerIndex);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,true", "4,true", "4,false", "8,true", "8,false"})
+  void finishesOnRestartedWorkerBesideHangingWorker(int killCount, boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    submitJob("healthy", 1, 0);
+    startPool(2);
+    isHanging = pool.get(0)::equals;
+    killWorkerWithBatch(1, killCount);
+
+    assertCompletion(1);
+  }
+
+  @Test
+  void runsOtherBatchesWhileTheProbeHangs() {
+    batchStepCount = 5;
+    hasStableNames = false;
+    submitJob("healthy", 40, 0);
+    startPool(1);
+    killWorkerWithBatch(0, 4);
+    isHanging = pool.get(0)::equals;
+    pool.add(startWorker(1));
+
+    assertCompletion(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,true", "4,false"})
+  void runsOnRestartedWorkerBesideBusyWorker(int killCount, boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    submitJob("long", 1, 1);
+    startPool(2);
+    isHanging = worker -> worker.held.stream().anyMatch(held -> belongsTo(held, "long"));
+    submitJob("healthy", 1, 0);
+    killWorkerWithBatch(1, killCount);
+    runSteps(5 * LONG_STEP_COUNT, step -> {});
+
+    assertThat(collectedIndexes).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void finishesLongBatchWhoseDuplicatesCrashOneWorker(boolean hasStableNames) {
+    this.hasStableNames = hasStableNames;
+    batchStepCount = 40 * LONG_STEP_COUNT;
+    submitJob("healthy", 1, 0);
+    startPool(2);
+    runSteps(
+        batchStepCount,
+        step -> {
+          if (!pool.get(1).held.isEmpty()) {
+            killWorkers(1);
+          }
+        });
+
+    assertCompletion(1);
+  }
+
+  @Test
+  void finishesBesideHangingWorkerAndAnotherJobsFatalBatch() {
+    hasStableNames = false;
+    slotCount = 2;
+    batchStepCount = 5 * LONG_STEP_COUNT;
+    submitJob("healthy", 1, 0);
+    startPool(1);
+    runSteps(batchStepCount - 1, step -> {});
+    killWorkers(0);
+    isFatal = assignment -> belongsTo(assignment, "fatal");
+    submitJob("fatal", 1, 0);
+    killWorkerWithBatch(0, 4);
+    isHanging = pool.get(0)::equals;
+    pool.add(startWorker(1));
+    pool.add(startWorker(2));
+    runSteps(120 * LONG_STEP_COUNT, step -> {});
+
+    assertThat(collectedIndexes).containsExactly(0);
+  }
+
+  @Test
+  void stopsCrashingBatchOnWorkerThatRestartsSlowly() {
+    submitJob("fatal", 1, 0);
+    startPool(1);
+    for (int count = 0; count < 7; count++) {
+      for (int step = 0; step < 100 && pool.get(0).held.isEmpty(); step++) {
+        advanceClock(STEP_MILLIS);
+      }
+      advanceClock(STEP_MILLIS);
+      pool.get(0).connection.closeConnection();
+      advanceClock(120_000);
+      pool.set(0, startWorker(0));
+    }
+
+    assertFailureOfBatchZero();
   }
 
   /** Expected to fail: the coordinator sees the same events as with a fatal batch. */
