@@ -137,6 +137,15 @@ public final class JobSchedule {
     return canRepeatOn(worker) && !hasAttemptOn(index, worker) && crashes.canRunOn(index, worker);
   }
 
+  /**
+   * As {@link #canCopyTo}, but also for a worker whose latest attempt failed, after its backoff.
+   */
+  boolean canRetryOn(int index, WorkerSession worker, long nowNanos) {
+    return canAssignTo(worker, nowNanos)
+        && !hasAttemptOn(index, worker)
+        && crashes.canRunOn(index, worker);
+  }
+
   private boolean canAssignTo(WorkerSession worker, long nowNanos) {
     return !isRestarting
         && !isStopping

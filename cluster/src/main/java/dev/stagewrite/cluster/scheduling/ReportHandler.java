@@ -133,10 +133,12 @@ final class ReportHandler {
           hasQueuedRecoveryWork = true;
         }
       } else if (failure != null) {
+        // A duplicate on a worker that is known to fail is no evidence against the batch.
+        boolean isExpected = delivery.isSpeculative && job.failures.isAvoided(delivery.worker);
         delivery.worker.failureCount++;
         job.failures.addWorkerFailure(delivery.worker, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
-        countFailure(job, batchIndex, failure, delivery.worker);
+        countFailure(job, batchIndex, failure, delivery.worker, isExpected);
       }
     }
     dispatcher.removeDelivery(delivery, nowNanos);
@@ -191,8 +193,13 @@ final class ReportHandler {
     }
   }
 
+  /** If {@code isExpected}, the failure does not count towards the batch's failure limit. */
   void countFailure(
-      JobSchedule job, int batchIndex, Failure failure, @Nullable WorkerSession worker) {
+      JobSchedule job,
+      int batchIndex,
+      Failure failure,
+      @Nullable WorkerSession worker,
+      boolean isExpected) {
     String source = worker == null ? "the coordinator" : "worker " + worker.name;
     counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
     LOGGER.warn(
@@ -214,6 +221,7 @@ final class ReportHandler {
                   source,
                   failure.message())));
     } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
+        && !isExpected
         && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
         && job.failures.addBatchFailure(batchIndex)) {
       job.listener.failJob(

@@ -184,7 +184,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       synchronized (this) {
         lossMonitor.cancelRecovery(job, batchIndex, nanoClock.getAsLong());
         job.markMissing(batchIndex);
-        reportHandler.countFailure(job, batchIndex, failure, null);
+        reportHandler.countFailure(job, batchIndex, failure, null, false);
       }
     }
   }

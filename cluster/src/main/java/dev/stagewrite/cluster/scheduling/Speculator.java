@@ -65,6 +65,9 @@ final class Speculator {
         continue;
       }
       WorkerSession target = findTarget(job, straggler).orElse(null);
+      if (target == null && !hasSlowWorker) {
+        target = findAvoidedTarget(job, straggler, nowNanos).orElse(null);
+      }
       if (target == null || (hasSlowWorker && target.isSlow())) {
         continue;
       }
@@ -121,6 +124,18 @@ final class Speculator {
                     worker -> isLastAttempt && !job.failures.hasSucceeded(worker))
                 .thenComparingInt(worker -> worker.faultCount)
                 .thenComparingDouble(WorkerSession::estimateFinishTime));
+  }
+
+  /**
+   * Returns an idle worker whose latest attempt failed. The workers without a failure may all hang,
+   * and only a success ends the avoidance.
+   */
+  private Optional<WorkerSession> findAvoidedTarget(
+      JobSchedule job, Delivery attempt, long nowNanos) {
+    int index = attempt.assignment.batchIndex();
+    return dispatcher.workers.stream()
+        .filter(worker -> worker.hasIdleSlot() && job.canRetryOn(index, worker, nowNanos))
+        .findFirst();
   }
 
   private static boolean isDelayedBySlowWorker(Delivery attempt, long nowNanos) {

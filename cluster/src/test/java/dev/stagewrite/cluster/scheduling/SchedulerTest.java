@@ -160,6 +160,37 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   @Test
+  void duplicatesHungBatchOnWorkerThatFailedOnce() {
+    FakeWorker healthy = new FakeWorker(1);
+    FakeWorker hung = new FakeWorker(1);
+    addJob(1);
+    healthy.failOldest(ErrorCode.STORE_UNAVAILABLE);
+    advanceClock(100_000);
+
+    assertThat(hung.getIndexes()).containsExactly(0);
+    assertThat(healthy.getIndexes()).containsExactly(0);
+  }
+
+  @Test
+  void duplicatesOnBrokenWorkersDoNotFailLongBatch() {
+    FakeWorker healthy = new FakeWorker(1);
+    List<FakeWorker> brokenWorkers =
+        IntStream.range(0, 8).mapToObj(unused -> new FakeWorker(1)).toList();
+    addJob(9);
+    for (int step = 0; step < 300; step++) {
+      for (FakeWorker broken : brokenWorkers) {
+        while (!broken.held.isEmpty()) {
+          broken.failOldest(ErrorCode.FAILURE);
+        }
+      }
+      advanceClock(1000);
+    }
+
+    assertThat(healthy.getIndexes()).contains(0);
+    assertThat(jobFailures).isEmpty();
+  }
+
+  @Test
   void failsJobAtFirstDataError() {
     FakeWorker worker = new FakeWorker(1);
     addJob(1);
