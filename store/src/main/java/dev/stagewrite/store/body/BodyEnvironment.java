@@ -6,6 +6,7 @@ import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.Topology;
 import io.vertx.core.Vertx;
 import io.vertx.core.WorkerExecutor;
+import java.util.concurrent.Semaphore;
 
 /**
  * What the bodies of all groups on a node share.
@@ -20,4 +21,5 @@ public record BodyEnvironment(
     WorkerExecutor readExecutor,
     WriteQueue writeQueue,
     UploadLimiter uploadLimiter,
-    SegmentLimiter segmentLimiter) {}
+    SegmentLimiter segmentLimiter,
+    Semaphore directReadPermits) {}

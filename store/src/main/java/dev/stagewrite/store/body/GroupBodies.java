@@ -224,8 +224,9 @@ public final class GroupBodies {
     }
     if (files != null
         && output instanceof HttpServerResponse response
-        && files.getUncachedBodies().claimDirectRead(range)) {
+        && claimDirectRead(files, range)) {
       return DirectTransfer.sendRange(environment.readExecutor(), files, range, response)
+          .andThen(unused -> environment.directReadPermits().release())
           .compose(
               remainder ->
                   remainder.length() == 0 ? output.end() : sendSegments(remainder, output));
@@ -239,6 +240,18 @@ public final class GroupBodies {
               failure -> sendSegments(range, output));
     }
     return sendSegments(range, output);
+  }
+
+  /** Returns whether {@code range} should use direct I/O, and then holds a permit for it. */
+  private boolean claimDirectRead(BodyFiles local, BodyRange range) {
+    if (!environment.directReadPermits().tryAcquire()) {
+      return false;
+    }
+    boolean isDirect = local.getUncachedBodies().claimDirectRead(range);
+    if (!isDirect) {
+      environment.directReadPermits().release();
+    }
+    return isDirect;
   }
 
   private Future<FileChannel> openLocalRange(BodyRange range, Consumer<ByteBuffer> consumer) {

@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,10 @@ import org.jspecify.annotations.Nullable;
  * with one replica.
  */
 public final class ReplicatedStore implements KeyValueStore {
+
+  /** A direct read holds two chunks, so the small ones take at most a sixteenth of {@code -Xmx}. */
+  private static final long HEAP_BYTES_PER_DIRECT_READ = 16L << 20;
+
   private static final int READ_THREAD_COUNT = 16;
   private static final int WRITE_THREAD_COUNT = 48;
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 4;
@@ -139,7 +144,8 @@ public final class ReplicatedStore implements KeyValueStore {
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
             writeQueue,
             UploadLimiter.createPeerLimiter(),
-            new SegmentLimiter());
+            new SegmentLimiter(),
+            new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_READ)));
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()

@@ -6,12 +6,15 @@ import static dev.stagewrite.store.replication.TestCluster.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.state.BodyId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,31 @@ class TransferLimitTest {
       waitUntil("the permit is released", () -> permits.availablePermits() == 1);
       waitUntil("node 2 has repaired its copy", () -> cluster.listBodyFiles(2).size() == 1);
       assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void readsUsePageCacheBeyondLimitOfDirectReads() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      cluster.startAll();
+      byte[] value = TestCluster.createValue(2, 3_000_000);
+      cluster.putValue(0, "key", value, CachePolicy.BYPASS);
+      @SuppressWarnings("unchecked")
+      Map<BodyId, Long> directlyReadBytes =
+          cluster.getGroupField(0, 0, "bodies.files.uncachedBodies.directlyReadBytes", Map.class);
+      // A slow disk or the file system may have prevented the direct write.
+      directlyReadBytes.put(
+          BodyId.findBody(cluster.getEntry(0, "key").orElseThrow()).orElseThrow(), 0L);
+      Semaphore permits =
+          cluster.getGroupField(0, 0, "environment.directReadPermits", Semaphore.class);
+      permits.drainPermits();
+      assertThat(cluster.downloadRange(0, "key", 0, value.length)).isEqualTo(value);
+      assertThat(directlyReadBytes.values()).containsExactly(0L);
+
+      permits.release();
+      assertThat(cluster.downloadRange(0, "key", 0, value.length)).isEqualTo(value);
+      assertThat(directlyReadBytes.values()).containsExactly((long) value.length);
+      waitUntil("the permit is released", () -> permits.availablePermits() == 1);
     }
   }
 
