@@ -226,7 +226,7 @@ public final class Replica implements AutoCloseable {
       reclaimer.reclaimSpace(current, statuses.values());
       long intervalBytes = environment.settings().snapshotIntervalBytes();
       if (!reclaimer.shouldRetainLog(current.getLastApplied().getIndex(), statuses)
-          || current.getContentBytesSinceSnapshot() >= intervalBytes) {
+          || SpaceReclaimer.isLogTooLong(current, intervalBytes)) {
         current.compactLog(intervalBytes);
       }
       if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.raft;
 
+import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DataDirectory;
 import java.io.IOException;
 import java.util.Collection;
@@ -73,6 +74,23 @@ final class SpaceReclaimer {
             .map(peers::get)
             .anyMatch(peer -> peer == null || !isCurrent(peer, appliedIndex, retainedEntryCount))
         && directory.getCompactionBytes() > 0;
+  }
+
+  /**
+   * Returns whether a retained log has reached {@code intervalBytes}, or would take more of the
+   * full peer's disk than a snapshot. A quarter of the interval is always kept, because the table
+   * files lack the write buffer.
+   */
+  static boolean isLogTooLong(RaftMember member, long intervalBytes) {
+    long logBytes = member.getContentBytesSinceSnapshot();
+    try {
+      return logBytes >= intervalBytes
+          || (logBytes >= intervalBytes / 4
+              && logBytes >= member.getState().database().getTableFileBytes());
+    } catch (StoreException e) {
+      // The database is closed while a received snapshot replaces it.
+      return false;
+    }
   }
 
   private static boolean isCurrent(ReplicaStatus peer, long appliedIndex, long retainedEntryCount) {

@@ -115,8 +115,7 @@ public final class Database implements AutoCloseable {
           try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
             open.flush(flush);
           }
-          long remainingBytes =
-              Math.min(limitBytes, open.getLongProperty("rocksdb.live-sst-files-size") / 4 * 3);
+          long remainingBytes = Math.min(limitBytes, getTableFileBytes() / 4 * 3);
           try (RocksIterator iterator = open.newIterator()) {
             for (iterator.seekToFirst();
                 iterator.isValid() && remainingBytes > 0;
@@ -130,6 +129,11 @@ public final class Database implements AutoCloseable {
           }
           return true;
         });
+  }
+
+  /** Returns the size of the table files, which lack the content of the write buffer. */
+  public long getTableFileBytes() {
+    return runAction(open -> open.getLongProperty("rocksdb.live-sst-files-size"));
   }
 
   /** Writes a durable copy, mostly of hard links, to a directory that does not exist yet. */

@@ -21,8 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.ratis.statemachine.StateMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskTest {
   private static final long FULL_RESERVE_BYTES = Long.MAX_VALUE / 2;
@@ -75,6 +78,42 @@ class FullDiskTest {
         cluster.putValue(0, keys.get(0), new byte[60_000]);
       }
       waitUntil("the size of the log is still bounded", () -> hasSnapshot(cluster, 0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLongLogForStoppedFullNodeOnlyIfDatabaseIsLarger(boolean isDatabaseLarge)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.setSnapshotInterval(256 << 10, Duration.ofHours(1));
+      cluster.startNodes(0, 1);
+      cluster.settings = createSettings(FULL_RESERVE_BYTES);
+      cluster.startAll();
+      waitUntil("node 2 reclaims space", () -> hasSnapshot(cluster, 2));
+      cluster.stopNodes(2);
+      for (int index = 0; index < 5; index++) {
+        // Zeros compress to a small table file.
+        byte[] value = isDatabaseLarge ? TestCluster.createValue(index, 60_000) : new byte[60_000];
+        cluster.putValue(0, cluster.createKeys("value" + index).get(0), value);
+      }
+      StateMachine stateMachine =
+          cluster.getGroupField(0, 0, "replica.member.stateMachine", StateMachine.class);
+      waitUntil("node 0 has a snapshot", () -> stateMachine.getLatestSnapshot() != null);
+      long snapshotIndex = stateMachine.getLatestSnapshot().getIndex();
+
+      // The entries have about two thirds of the interval, and count as more than twice of it.
+      List<String> keys = List.of(cluster.createKeys("k".repeat(500)).get(0));
+      for (int index = 0; index < 250; index++) {
+        cluster.runCall(0, store -> store.deleteKeys(keys));
+      }
+      if (isDatabaseLarge) {
+        assertThat(stateMachine.getLatestSnapshot().getIndex()).isEqualTo(snapshotIndex);
+      } else {
+        waitUntil(
+            "a snapshot replaces the log",
+            () -> stateMachine.getLatestSnapshot().getIndex() > snapshotIndex);
+      }
     }
   }
 
