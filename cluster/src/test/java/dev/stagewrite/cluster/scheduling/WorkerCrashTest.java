@@ -403,6 +403,31 @@ class WorkerCrashTest extends SchedulerFixture {
     assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: a long batch beside workers that crash causes the same events. */
+  @Test
+  void knownIssueFatalBatchThatHangsOnOldestWorkerKeepsRunning() {
+    isFatal = assignment -> true;
+    submitJob("fatal", 1, 0);
+    startPool(2);
+    isHanging = pool.get(0)::equals;
+    runSteps(60 * LONG_STEP_COUNT, step -> {});
+
+    assertThat(crashCount).isGreaterThanOrEqualTo(7);
+    assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: a batch has at most three attempts at a time. */
+  @Test
+  void knownIssueThreeHungAttemptsBlockTheirBatch() {
+    submitJob("healthy", 1, 0);
+    startPool(4);
+    isHanging = worker -> !worker.equals(pool.get(3));
+    runSteps(150 * LONG_STEP_COUNT, step -> {});
+
+    assertThat(pool.subList(0, 3)).allSatisfy(worker -> assertThat(worker.held).hasSize(1));
+    assertThatThrownBy(() -> assertCompletion(1)).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void continuesWhileIdleWorkersAreLostToo() {
     addJob(1);
