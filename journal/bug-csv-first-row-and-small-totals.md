@@ -14,5 +14,6 @@
 | `item,amount`, `a,1`, `b,2`, `c,3` | Three prices, which add up to 6 | Two prices and their total, which add up to 3 |
 
 Refusing both would refuse every header that the query does not name, and every list that ends 1, 2, 3. The first meaning is read; `header=false` states the other.
+This shows that the files are ambiguous. Where refusal begins, at three addends and three digits, is a choice: an unlabelled total of two long amounts could be refused too.
 
 **Tests.** `CsvHeaderTest`, `CsvMisreadTest`.
