@@ -13,4 +13,14 @@ for each commit, alternately, on 8 of an otherwise idle virtual machine's 32 AMD
 | 4 layouts, geometric mean | 3.13, 3.40, 3.41 | 4.15, 3.61, 3.45 | 1.06 |
 
 The host delayed the first run of `8f01109b` by 89 CPU seconds, and the others by 0.5 to 14. The nightly difference is within the variation.
-`invoice_lines` and the layouts were slower in all three pairs. `8f01109b` precedes the fixes to the bundled store, whose cost is not measured.
+`invoice_lines` and the layouts were slower in all three pairs. `8f01109b` precedes the fixes to the bundled store.
+
+The same measurement of `3a4d3b18`, which has those fixes, the bounded thread pools and the exchange's cache. The host delayed no run by over 1.5 CPU seconds:
+
+| Queries | `c601b19` | `3a4d3b18` | Ratio of medians |
+|---|---|---|---|
+| `invoice_lines` | 1.78, 1.92, 1.53 | 2.06, 1.94, 2.05 | 1.15 |
+| 13 nightly queries, geometric mean | 1.58, 1.49, 1.47 | 1.75, 1.59, 1.76 | 1.18 |
+| 4 layouts, geometric mean | 3.77, 3.66, 3.76 | 3.90, 3.37, 4.03 | 1.04 |
+
+The first two were slower in all three pairs; the layouts are within the variation. The store had one node, so replication is not measured.
