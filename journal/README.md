@@ -426,6 +426,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rewrite-accepts-extreme-value](bug-rewrite-accepts-extreme-value.md) | A rewrite accepted a damaged value far outside its bounds |
 | [spark-digest-omissions](bug-spark-digest-omissions.md) | Spark skipped two kinds of other query, and refused a retry of local rows |
 | [verification-of-long-lists](bug-verification-of-long-lists.md) | The verification of another engine's long lists ran out of memory |
+| [crash-isolation-blocks-job](bug-crash-isolation-blocks-job.md) | A job waited for ever beside an idle worker that had been restarted |
+| [direct-reads-exhaust-memory](bug-direct-reads-exhaust-memory.md) | Concurrent reads of new data files exhausted a store node's direct memory |
+| [failed-worker-avoided-beside-hanging-worker](bug-failed-worker-avoided-beside-hanging-worker.md) | One failed attempt kept a hung batch from the only healthy worker |
+| [launcher-uses-partial-library](bug-launcher-uses-partial-library.md) | A command started with a library that another was deleting |
+| [retained-log-fills-returning-node](bug-retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
+| [stalled-uploads-hold-permits](bug-stalled-uploads-hold-permits.md) | Stalled senders blocked every large upload for 5 minutes |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

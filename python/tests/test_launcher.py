@@ -1,6 +1,8 @@
 """Arguments and output of bin/stagewrite, under the caller's locale and disk."""
 
 import json
+import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -61,3 +63,28 @@ def test_fails_if_output_is_not_written(query_command):
         )
     assert process.returncode == 1
     assert b"standard output" in process.stderr
+
+
+def test_rebuild_never_exposes_partial_library(tmp_path):
+    """A concurrent command takes a library that is newer than the sources for complete."""
+    library = tmp_path / ".cache/lib"
+    library.mkdir(parents=True)
+    (library / "old.jar").touch()
+    os.utime(library, (0, 0))
+    (tmp_path / "pom.xml").touch()
+    (tmp_path / "bin").mkdir()
+    shutil.copy(LAUNCHER, tmp_path / "bin")
+    # This rm is interrupted after its first file.
+    interrupted_rm = tmp_path / "bin/rm"
+    interrupted_rm.write_text('#!/bin/sh\nfind "$2" -name old.jar -delete\nexit 9\n')
+    interrupted_rm.chmod(0o755)
+
+    process = subprocess.run(
+        [tmp_path / "bin/stagewrite", "--version"],
+        env=VARIABLES | {"PATH": f"{tmp_path}/bin:{os.environ['PATH']}"},
+        check=False,
+    )
+
+    assert process.returncode == 9
+    assert not list(tmp_path.rglob("old.jar"))
+    assert not library.exists()
