@@ -222,9 +222,69 @@ final class CacheRecomputationTest {
     expectFailure(() -> assertPublished(flagged.union(toDataFrame(base).where("NOT flag"))));
   }
 
-  /** Expected to fail: a broadcast is not in the lineage of the RDD that reads it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "recomputed", "lostDuringWrite"})
+  void refusesTwoComputationsOfACacheAndItsBroadcast(String fault, @TempDir Path directory) {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
+    Dataset<Row> others = base.where("NOT flag");
+    assertPublished(flagged.union(others));
+    String marker = directory.resolve("evicted").toString();
+    if (fault.equals("lostDuringWrite")) {
+      others =
+          addFault(
+              others,
+              context -> {
+                // The task of one partition removes the other one before it is read.
+                if (claimMarker(marker)) {
+                  removePartition(baseId);
+                  SparkEnv.get().blockManager().removeBlock(new RDDBlockId(baseId, 1), true);
+                }
+              });
+    } else {
+      removePartition(baseId);
+    }
+    if (fault.equals("recomputed")) {
+      base.count();
+    }
+    Dataset<Row> query = flagged.union(others);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> createWriter(query, "overwrite").save(table.toString()))
+          .hasMessageContaining("unpersist()");
+    }
+    assertThat(TestSessions.readPointer(table)).startsWith("00001");
+    base.unpersist().cache();
+    assertPublished(broadcastIntoRdd(base.where("flag")).union(base.where("NOT flag")));
+  }
+
   @Test
-  void publishesOneComputationOfACacheAndItsBroadcast() {
+  void publishesALostCacheThatWasBroadcastAfterAnRddWasCreated() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    base.collectAsList();
+    Dataset<Row> independent = broadcastIntoRdd(spark.range(1000).selectExpr("id", "true AS flag"));
+    spark.range(2000).join(functions.broadcast(base), "id").count();
+    removePartition(baseId);
+    assertPublished(independent.union(base.where("id >= 1000")));
+  }
+
+  /** Expected to fail: Spark does not record which jobs computed a subquery. */
+  @Test
+  void publishesOneComputationOfACacheAndASubqueryBehindAnRdd() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    base.createOrReplaceTempView("flags");
+    Dataset<Row> flagged =
+        toDataFrame(
+            spark
+                .sql("SELECT explode((SELECT collect_list(id) FROM flags WHERE flag)), true")
+                .javaRDD());
+    removePartition(baseId);
+    expectFailure(() -> assertPublished(flagged.union(base.where("NOT flag"))));
+  }
+
+  private static Dataset<Row> createFlaggedCache() {
     UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
     Dataset<Row> base =
         spark
@@ -233,14 +293,16 @@ final class CacheRecomputationTest {
                 "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
             .cache();
     base.count();
-    int baseId =
-        Collections.max(
-            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
-    Dataset<Row> flagged =
-        toDataFrame(
-            spark.range(2000).join(functions.broadcast(base.where("flag")), "id").javaRDD());
-    removePartition(baseId);
-    expectFailure(() -> assertPublished(flagged.union(base.where("NOT flag"))));
+    return base;
+  }
+
+  private static int getLastPersistedId() {
+    return Collections.max(
+        JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
+  }
+
+  private static Dataset<Row> broadcastIntoRdd(Dataset<Row> rows) {
+    return toDataFrame(spark.range(2000).join(functions.broadcast(rows), "id").javaRDD());
   }
 
   @Test

@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -72,6 +74,7 @@ final class HiddenSelfReadTest {
         "collectOfCheckpoint",
         "collectOfRdd",
         "files",
+        "changelog",
         "timeTravel"
       })
   void keepsALaterAppend(String form) {
@@ -140,14 +143,88 @@ final class HiddenSelfReadTest {
     assertThat(readTable(spark, table).count()).isEqualTo(3);
   }
 
-  /** Expected to fail: a scan without a partition does not name its table. */
   @Test
   void keepsALaterAppendAfterAnRddWithoutFiles() {
-    Dataset<Row> rows = readTable(spark, table).where("id > 0");
-    Dataset<Row> outdated = spark.createDataFrame(convertLikePySpark(rows), rows.schema());
+    Dataset<Row> outdated = convertToRdd(readTable(spark, table).where("id > 0"));
+    appendId(1);
+    assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=2");
+    overwriteTable(convertToRdd(readTable(spark, table).where("id > 1")));
+    appendId(2);
+    overwriteTable(convertToRdd(readTable(spark, table).where("id > 2")));
+    assertThat(readPointer(table)).startsWith("00005");
+  }
+
+  @Test
+  void acceptsAnRddWithoutFilesOfAnotherTable(@TempDir Path otherTable) {
+    createWriter(spark.range(1).toDF(), "append").save(otherTable.toString());
+    Dataset<Row> rows = convertToRdd(readTable(spark, otherTable).where("id > 0"));
+    appendId(1);
+    overwriteTable(rows);
+    assertThat(readTable(spark, table).count()).isZero();
+  }
+
+  /** Expected to fail: adaptive execution removes an empty shuffle and its scan from the plan. */
+  @Test
+  void keepsALaterAppendAfterAnRddOfAnEmptyShuffle() {
+    Dataset<Row> outdated = convertToRdd(readTable(spark, table).where("id > 0").distinct());
     appendId(1);
     Throwable refusal = catchThrowable(() -> overwriteTable(outdated));
     expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  /** Expected to fail: the recorded plan does not identify the version. */
+  @ParameterizedTest
+  @ValueSource(strings = {"changelogCollect", "fileSubsetCheckpoint"})
+  void keepsALaterAppendAfterAnUnidentifiedRead(String form) {
+    createWriter(spark.range(0, 3, 1, 3).toDF(), "append").save(table.toString());
+    boolean isCollected = form.equals("changelogCollect");
+    Dataset<Row> outdated =
+        isCollected
+            ? collectRows(readIndirectly("changelog"))
+            : spark.read().parquet(Arrays.copyOf(readFiles().inputFiles(), 2));
+    appendId(3);
+    Throwable refusal =
+        catchThrowable(() -> overwriteTable(isCollected ? outdated : outdated.localCheckpoint()));
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  private static Dataset<Row> convertToRdd(Dataset<Row> rows) {
+    return spark.createDataFrame(convertLikePySpark(rows), rows.schema());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsAnAppendBeforeACheckpointOfEarlierFiles(int fileCount) {
+    IntStream.range(1, fileCount).forEach(this::appendId);
+    Dataset<Row> outdated = readFiles();
+    appendId(fileCount);
+    assertThatThrownBy(() -> overwriteTable(outdated.localCheckpoint()))
+        .hasMessageContaining("base-version=" + (fileCount + 1));
+    overwriteTable(readFiles().localCheckpoint());
+    assertThat(readTable(spark, table).count()).isEqualTo(fileCount + 1);
+  }
+
+  @Test
+  void keepsAnOverwriteBeforeACheckpointOfEarlierFiles() {
+    Dataset<Row> outdated = readFiles();
+    overwriteTable(spark.range(1).toDF());
+    assertThatThrownBy(() -> overwriteTable(outdated.localCheckpoint()))
+        .hasMessageContaining("base-version=2");
+  }
+
+  @Test
+  void keepsAnAppendAfterTheEndOfAChangelog() {
+    long snapshotId =
+        readMetadataTable(spark, table, "snapshots").select("snapshot_id").first().getLong(0);
+    appendId(1);
+    Dataset<Row> rows =
+        spark
+            .read()
+            .format("iceberg")
+            .option("end-snapshot-id", snapshotId)
+            .load(TestSessions.getMetadataFile(table) + "#changes")
+            .select("id");
+    assertThatThrownBy(() -> overwriteTable(rows)).hasMessageContaining("base-version=2");
   }
 
   @Test
@@ -231,6 +308,7 @@ final class HiddenSelfReadTest {
       case "collectOfRdd" ->
           collectRows(spark.createDataFrame(convertLikePySpark(current), current.schema()));
       case "files" -> readFiles();
+      case "changelog" -> readMetadataTable(spark, table, "changes").select("id");
       default -> readVersion(Integer.parseInt(readPointer(table).substring(0, 5)));
     };
   }

@@ -110,15 +110,21 @@ final class CacheGuard {
             .collect(Collectors.toSet());
     Map<RDD<?>, CachedRDDBuilder> cacheByRdd = new HashMap<>();
     if (!names.isEmpty()) {
-      PlanNodes.listOperators(query)
-          .flatMap(plan -> findCache(session, plan).stream())
+      listIrreproducibleCaches(session, query)
           // cachedColumnBuffers() would start to compute any other cache.
-          .filter(
-              cache -> names.contains(cache.cachedName()) && !isReproducible(cache.logicalPlan()))
+          .filter(cache -> names.contains(cache.cachedName()))
           .forEach(cache -> cacheByRdd.put(cache.cachedColumnBuffers(), cache));
     }
     cacheByRdd.keySet().retainAll(rdds);
     return cacheByRdd;
+  }
+
+  /** Includes nested caches. */
+  static Stream<CachedRDDBuilder> listIrreproducibleCaches(
+      SparkSession session, LogicalPlan query) {
+    return PlanNodes.listOperators(query)
+        .flatMap(plan -> findCache(session, plan).stream())
+        .filter(cache -> !isReproducible(cache.logicalPlan()));
   }
 
   /** Returns the caches that the query scans itself, and nested ones that have several scans. */

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -87,6 +88,7 @@ final class IndirectReads {
     RunningQuery.listRelations(table.identity())
         .flatMap(table::listRelationVersions)
         .forEach(reads.versions::add);
+    RunningQuery.listRelations().flatMap(table::listChangelogVersions).forEach(reads.versions::add);
     // The files of one version may be divided among several scans.
     PlanNodes.listOperators(query)
         .flatMap(table::listFileScanVersions)
@@ -193,6 +195,22 @@ final class IndirectReads {
         .max(Comparator.naturalOrder())
         .flatMap(scans::findVersion)
         .ifPresent(versions::add);
+    if (versions.isEmpty()) {
+      rdds.stream()
+          .filter(scans::isEmptyScan)
+          .map(rdd -> findLastEndMillis(executions, rdd).orElse(rdd.sparkContext().startTime()))
+          .forEach(timeMillis -> versions.add(table.getVersionAt(timeMillis)));
+    }
+  }
+
+  /** Returns the end of the last execution before {@code rdd}, whose creation has no time. */
+  private Optional<Long> findLastEndMillis(List<SQLExecutionUIData> executions, RDD<?> rdd) {
+    return executions.stream()
+        .filter(execution -> execution.completionTime().isDefined())
+        .filter(execution -> !listRddIds(execution).isEmpty())
+        .filter(execution -> Collections.max(listRddIds(execution)) < rdd.id())
+        .map(execution -> execution.completionTime().get().toInstant().toEpochMilli())
+        .max(Comparator.naturalOrder());
   }
 
   /** Returns the scans that can feed a broadcast or a subquery before the RDD {@code rddId}. */

@@ -30,6 +30,9 @@ final class PythonDigest {
   /** A larger pickle is compared byte by byte, since its graph could exhaust the driver's heap. */
   private static final int MAXIMUM_PARSED_SIZE_BYTES = 32 << 20;
 
+  private static final List<String> ELEMENTWISE_STEPS =
+      List.of("RDD.map.<locals>.func", "RDD.flatMap.<locals>.func", "RDD.filter.<locals>.func");
+
   private final Map<Long, String> digestByBroadcastId = new LinkedHashMap<>();
   private final IdentityHashMap<Object, String> digestByContainer = new IdentityHashMap<>();
 
@@ -45,12 +48,40 @@ final class PythonDigest {
           broadcast.id(), python.hashFile(Path.of(broadcast.value().path())));
       python.digestByContainer.clear();
     }
+    return python.hashValue(python.parsePickle(readCommand(function)), 0)
+        + python.digestByBroadcastId.values();
+  }
+
+  /** Returns true if an RDD's {@code function} consists only of map, flatMap and filter. */
+  static boolean isElementwise(PythonFunction function) {
+    PickleParser parser = new PickleParser();
+    if (parser.parsePickle(readCommand(function)).isEmpty()) {
+      return false;
+    }
+    int otherStepCount = 1;
+    for (Node call : parser.getCalls()) {
+      // These are the arguments of cloudpickle's _function_setstate.
+      if (call.items.get(1) instanceof Object[] arguments
+          && arguments.length == 2
+          && arguments[1] instanceof Object[] state
+          && state.length == 2
+          && state[1] instanceof Node slots) {
+        // Each pipeline_func combines two steps.
+        otherStepCount +=
+            slots.items.contains("PipelinedRDD.__init__.<locals>.pipeline_func") ? 1 : 0;
+        otherStepCount -= ELEMENTWISE_STEPS.stream().anyMatch(slots.items::contains) ? 1 : 0;
+      }
+    }
+    return otherStepCount == 0;
+  }
+
+  private static byte[] readCommand(PythonFunction function) {
     byte[] command = new byte[function.command().size()];
     int index = 0;
     for (Object element : asJava(function.command())) {
       command[index++] = (Byte) element;
     }
-    return python.hashValue(python.parsePickle(command), 0) + python.digestByBroadcastId.values();
+    return command;
   }
 
   /** Takes the elements of a parallelized collection, each of which is a pickled list of rows. */

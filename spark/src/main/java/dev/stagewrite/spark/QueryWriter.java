@@ -77,16 +77,20 @@ final class QueryWriter {
 
   /** Returns false if the query must be executed again. */
   private boolean tryExecution(SparkSession session, int executionCount) {
+    BroadcastCaches broadcastCaches = new BroadcastCaches(session, query);
     try {
       return session.withActive(
           () -> {
-            executeQuery(session);
+            executeQuery(session, broadcastCaches);
             return true;
           });
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       Optional<Throwable> inconsistency = findInconsistency(e);
       if (inconsistency.isEmpty()) {
         throw e;
+      }
+      if (!broadcastCaches.isEmpty()) {
+        throw BroadcastCaches.createRefusal(e);
       }
       String reason = inconsistency.get().getMessage();
       if (executionCount == MAXIMUM_EXECUTION_COUNT || hasObservation()) {
@@ -109,8 +113,9 @@ final class QueryWriter {
     }
   }
 
-  private void executeQuery(SparkSession session) {
+  private void executeQuery(SparkSession session, BroadcastCaches broadcastCaches) {
     CacheGuard caches = new CacheGuard(session, query);
+    broadcastCaches.checkRowCounts();
     DataSourceV2Relation target =
         DataSourceV2Relation.create(
             new ExecutionTable(request, caches, session, query), Option.empty(), Option.empty());

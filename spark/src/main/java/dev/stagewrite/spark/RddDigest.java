@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.function.BiPredicate;
@@ -40,6 +41,10 @@ final class RddDigest {
   private static final Map<RDD<?>, String> DIGEST_BY_SQL_RDD =
       Collections.synchronizedMap(new WeakHashMap<>());
 
+  /** The operations whose result can depend on how their input is partitioned. */
+  private static final Set<String> PARTITION_OPERATIONS =
+      Set.of("mapPartitions", "mapPartitionsWithIndex", "glom", "zipWithUniqueId");
+
   private RddDigest() {}
 
   /**
@@ -50,11 +55,39 @@ final class RddDigest {
     Optional<List<Object>> definitions = findDefinitions(root, RddDigest::addDefinition);
     if (definitions.isPresent()) {
       definitions.get().forEach(digest::addObject);
+      addSliceCounts(digest, root);
     } else if (root.sparkContext().getLocalProperty(MicroBatchWrites.BATCH_ID_PROPERTY) != null) {
       digest.addText(formatIdentity(root));
     } else {
       digest.addText(DIGEST_BY_SQL_RDD.computeIfAbsent(root, RddDigest::computeSqlDigest));
     }
+  }
+
+  /** The default parallelism is omitted, since it depends on the size of the cluster. */
+  private static void addSliceCounts(ObjectDigest digest, RDD<?> root) {
+    Set<RDD<?>> rdds = PlanNodes.listLineage(List.of(root), rdd -> true);
+    int defaultCount = root.sparkContext().defaultParallelism();
+    List<Integer> sliceCounts =
+        rdds.stream()
+            .filter(ParallelCollectionRDD.class::isInstance)
+            .map(rdd -> rdd.getNumPartitions() == defaultCount ? 0 : rdd.getNumPartitions())
+            .toList();
+    if (sliceCounts.stream().anyMatch(count -> count != 0) && canDependOnSlices(rdds)) {
+      digest.addText("sliceCounts=" + sliceCounts);
+    }
+  }
+
+  private static boolean canDependOnSlices(Set<RDD<?>> rdds) {
+    List<RDD<?>> pythonRdds = rdds.stream().filter(PythonRDD.class::isInstance).toList();
+    // PySpark's own conversions of rows call mapPartitions.
+    return pythonRdds.isEmpty()
+        ? rdds.stream()
+            .anyMatch(
+                rdd ->
+                    rdd.scope().isDefined()
+                        && PARTITION_OPERATIONS.contains(rdd.scope().get().name()))
+        : !pythonRdds.stream()
+            .allMatch(rdd -> PythonDigest.isElementwise((PythonFunction) readField(rdd, "func")));
   }
 
   /** Returns false if a micro-batch identifies {@code root} only by its batch id. */
@@ -151,13 +184,13 @@ final class RddDigest {
   }
 
   /** Scala prefixes the name of a field that an inner class reads. */
-  private static Object readField(RDD<?> rdd, String name) {
+  static Object readField(Object target, String name) {
     return readField(
-        rdd,
-        Stream.of(rdd.getClass().getDeclaredFields())
+        target,
+        Stream.of(target.getClass().getDeclaredFields())
             .filter(field -> field.getName().equals(name) || field.getName().endsWith("$$" + name))
             .findFirst()
-            .orElseThrow(() -> new IllegalStateException(rdd + " has no field '" + name + "'")));
+            .orElseThrow(() -> new IllegalStateException(target + " has no field '" + name + "'")));
   }
 
   static Object readField(Object target, Field field) {

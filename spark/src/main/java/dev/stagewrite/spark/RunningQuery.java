@@ -35,9 +35,14 @@ final class RunningQuery {
 
   /** Returns the Iceberg relations of {@code table}. Must run on the query's thread. */
   static Stream<DataSourceV2Relation> listRelations(TableIdentity table) {
-    return findRelations(getExecution().optimizedPlan())
+    return listRelations()
         .filter(relation -> isTableRoot(table, relation.table().properties().get("location")))
         .filter(relation -> relation.table().properties().containsKey(SNAPSHOT_PROPERTY));
+  }
+
+  /** Returns the relations of all tables. Must run on the query's thread. */
+  static Stream<DataSourceV2Relation> listRelations() {
+    return findRelations(getExecution().optimizedPlan());
   }
 
   static boolean isTableRoot(TableIdentity identity, @Nullable String text) {

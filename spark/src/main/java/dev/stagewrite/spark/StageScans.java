@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.status.api.v1.StageData;
 import org.apache.spark.ui.scope.RDDOperationCluster;
@@ -56,16 +58,25 @@ final class StageScans {
   }
 
   private Stream<Integer> listScanRddIds(RDDOperationCluster cluster) {
-    String name = cluster.name();
-    boolean isTarget =
-        name.startsWith(SCAN_PREFIX)
-            && isTargetByName.computeIfAbsent(name.substring(SCAN_PREFIX.length()), this::isTarget);
-    return isTarget
+    return isTargetScope(cluster.name())
         ? asJava(cluster.childNodes()).stream()
             .map(RDDOperationNode::id)
             .min(Integer::compare)
             .stream()
         : asJava(cluster.childClusters()).stream().flatMap(this::listScanRddIds);
+  }
+
+  /** Returns true if {@code rdd} scans the table and no file matched, so it has no snapshot. */
+  boolean isEmptyScan(RDD<?> rdd) {
+    return rdd instanceof DataSourceRDD
+        && rdd.getNumPartitions() == 0
+        && rdd.scope().isDefined()
+        && isTargetScope(rdd.scope().get().name());
+  }
+
+  private boolean isTargetScope(String name) {
+    return name.startsWith(SCAN_PREFIX)
+        && isTargetByName.computeIfAbsent(name.substring(SCAN_PREFIX.length()), this::isTarget);
   }
 
   private boolean isTarget(String tableName) {

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -33,12 +35,38 @@ record TableReads(TableIdentity identity, TableHead head) {
   private static final Pattern ICEBERG_SCAN =
       Pattern.compile("IcebergScan\\(table=([^#\\n]*?), schemaId=\\d+, snapshotId=(-?\\d+)");
 
-  private static final Pattern FILE_SCAN = Pattern.compile("Location: \\w+ \\[([^,\\]\\n]+)");
+  /** The groups are the first path of a scan and the number of its other paths. */
+  private static final Pattern FILE_SCAN =
+      Pattern.compile("Location: \\w+ \\[([^,\\]\\n]+)(?:, \\.\\.\\. (\\d+) entries)?");
+
   private static final Pattern DATA_PATH = Pattern.compile("/data(/|$)");
 
   /** Takes a relation of this table, which {@code VERSION AS OF} may have pinned. */
   Stream<Long> listRelationVersions(DataSourceV2Relation relation) {
     return callGetter(relation.table(), "snapshotId").map(this::getVersion).stream();
+  }
+
+  /** Takes any relation. That of {@code TABLE.changes} has no properties. */
+  Stream<Long> listChangelogVersions(DataSourceV2Relation relation) {
+    if (!relation.table().getClass().getName().endsWith(".spark.source.SparkChangelogTable")) {
+      return Stream.empty();
+    }
+    Object table = RddDigest.readField(relation.table(), "table");
+    long endSnapshotId = relation.options().getLong("end-snapshot-id", -1);
+    long endVersion =
+        endSnapshotId == -1
+            ? getVersionAt(relation.options().getLong("end-timestamp", Long.MAX_VALUE))
+            : getVersion(endSnapshotId);
+    return findLoadedVersion(table).map(version -> Math.min(version, endVersion)).stream();
+  }
+
+  /** Takes a table of Iceberg's runtime. Returns empty for another table. */
+  private Optional<Long> findLoadedVersion(Object table) {
+    return callGetter(table, "location")
+        .filter(location -> RunningQuery.isTableRoot(identity, (String) location))
+        .flatMap(location -> callGetter(table, "currentSnapshot"))
+        .flatMap(snapshot -> callGetter(snapshot, "snapshotId"))
+        .map(this::getVersion);
   }
 
   Stream<Long> listFileScanVersions(LogicalPlan operator) {
@@ -67,13 +95,7 @@ record TableReads(TableIdentity identity, TableHead head) {
         .findFirst()
         .filter(input -> input.getClass().getName().endsWith(".spark.source.SparkInputPartition"))
         .flatMap(input -> callGetter(input, "table"))
-        .filter(
-            table ->
-                RunningQuery.isTableRoot(
-                    identity, (String) callGetter(table, "location").orElse(null)))
-        .flatMap(table -> callGetter(table, "currentSnapshot"))
-        .flatMap(snapshot -> callGetter(snapshot, "snapshotId"))
-        .map(this::getVersion)
+        .flatMap(this::findLoadedVersion)
         .stream();
   }
 
@@ -86,13 +108,46 @@ record TableReads(TableIdentity identity, TableHead head) {
                 .results()
                 .flatMap(
                     scan -> findVersion(scan.group(1), Long.parseLong(scan.group(2))).stream()),
-            // The text has only the first path of a scan.
             FILE_SCAN
                 .matcher(plan)
                 .results()
                 .filter(scan -> isDataPath(scan.group(1)))
-                .map(scan -> getVersionAt(execution.submissionTime())))
+                .map(scan -> getFileScanVersion(scan, getVersionAt(execution.submissionTime()))))
         .toList();
+  }
+
+  /**
+   * Returns the latest version up to {@code currentVersion} that can have had the files of {@code
+   * scan}, a match of FILE_SCAN. One with exactly as many files is preferred.
+   */
+  private long getFileScanVersion(MatchResult scan, long currentVersion) {
+    if (!scan.group(1).endsWith(".parquet")) {
+      return currentVersion;
+    }
+    long firstVersion = listFileVersions(Stream.of(new Path(scan.group(1)))).findAny().orElse(0L);
+    long lastVersion =
+        head.metadata().snapshots().stream()
+            .filter(snapshot -> firstVersion > 0 && snapshot.sequenceNumber() > firstVersion)
+            .filter(TableReads::hasOnlyNewFiles)
+            .map(snapshot -> snapshot.sequenceNumber() - 1)
+            .reduce(currentVersion, Math::min);
+    String fileCount =
+        scan.group(2) == null ? "1" : Long.toString(Long.parseLong(scan.group(2)) + 1);
+    long matchingVersion =
+        getLatestVersion(
+            snapshot ->
+                snapshot.sequenceNumber() >= firstVersion
+                    && snapshot.sequenceNumber() <= lastVersion
+                    && fileCount.equals(
+                        snapshot.summary().get(SnapshotSummary.TOTAL_DATA_FILES_PROP)));
+    return matchingVersion == 0 ? lastVersion : matchingVersion;
+  }
+
+  private static boolean hasOnlyNewFiles(Snapshot snapshot) {
+    return snapshot
+        .summary()
+        .getOrDefault(SnapshotSummary.ADDED_FILES_PROP, "0")
+        .equals(snapshot.summary().get(SnapshotSummary.TOTAL_DATA_FILES_PROP));
   }
 
   /** Returns empty for another table, also for a dropped one at the same location. */

@@ -1,0 +1,100 @@
+package dev.stagewrite.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
+import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
+import org.apache.spark.status.api.v1.JobData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The irreproducible caches that a query reads directly, and that one of its RDDs may hold as a
+ * broadcast. Such a broadcast is in no lineage and is never computed again, so a write cannot
+ * recover from a recomputation of the cache.
+ */
+final class BroadcastCaches {
+  /** The prefix of the tag that Spark gives the job of a broadcast. */
+  private static final String BROADCAST_TAG = "broadcast exchange";
+
+  private final List<CachedRDDBuilder> caches;
+
+  BroadcastCaches(SparkSession session, LogicalPlan query) {
+    int lastSqlRddId =
+        PlanNodes.listInputRdds(query, rdd -> true).stream()
+            .filter(SQLExecutionRDD.class::isInstance)
+            .mapToInt(RDD::id)
+            .max()
+            .orElse(-1);
+    List<CachedRDDBuilder> candidates =
+        lastSqlRddId < 0
+            ? List.of()
+            : CacheGuard.listIrreproducibleCaches(session, query)
+                // cachedColumnBuffers() would start to compute an unfilled cache.
+                .filter(cache -> !cache.rowCountStats().isZero())
+                .toList();
+    Set<Integer> rddIds =
+        candidates.isEmpty() ? Set.of() : listBroadcastRddIds(session.sparkContext(), lastSqlRddId);
+    caches =
+        candidates.stream()
+            .filter(cache -> rddIds.contains(cache.cachedColumnBuffers().id()))
+            .toList();
+  }
+
+  /** Returns the lineages of the broadcasts that were created before the RDD {@code rddId}. */
+  private static Set<Integer> listBroadcastRddIds(SparkContext context, int rddId) {
+    SchedulerHistory.awaitStatusStore(context);
+    Map<Object, List<Integer>> rddIdsByStage = new HashMap<>();
+    SchedulerHistory.listStages(context)
+        .forEach(
+            stage ->
+                rddIdsByStage.put(
+                    stage.stageId(),
+                    asJava(stage.rddIds()).stream().map(Integer.class::cast).toList()));
+    Set<Integer> found = new HashSet<>();
+    for (JobData job : asJava(context.statusStore().jobsList(List.of()))) {
+      if (asJava(job.jobTags()).stream().anyMatch(tag -> tag.startsWith(BROADCAST_TAG))) {
+        List<Integer> rddIds =
+            asJava(job.stageIds()).stream()
+                .flatMap(stageId -> rddIdsByStage.getOrDefault(stageId, List.of()).stream())
+                .toList();
+        if (!rddIds.isEmpty() && Collections.max(rddIds) < rddId) {
+          found.addAll(rddIds);
+        }
+      }
+    }
+    return found;
+  }
+
+  boolean isEmpty() {
+    return caches.isEmpty();
+  }
+
+  /** Fills the caches, and throws if a partition of one has been computed twice. */
+  void checkRowCounts() {
+    for (CachedRDDBuilder cache : caches) {
+      long rowCount = CacheGuard.countRows(cache);
+      if (cache.rowCountStats().sum() > rowCount) {
+        throw createRefusal(/* cause= */ null);
+      }
+    }
+  }
+
+  static StagewriteException createRefusal(@Nullable Throwable cause) {
+    return new StagewriteException(
+        ErrorCode.FAILURE,
+        "Nothing was published: an input of the query was computed again, and one of its RDDs may hold a broadcast of a cached DataFrame's earlier rows. Call unpersist() on the cached DataFrame, build it and the RDD again, and repeat the write.",
+        cause);
+  }
+}
