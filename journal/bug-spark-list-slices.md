@@ -11,4 +11,4 @@
 
 **Cost.** The retry of such a function is refused if the slices equal the default parallelism in only one of the two writes.
 
-**Test.** `ReusedJobIdTest.comparesTheSlicesOfAListWhoseFunctionReadsPartitions` was skipped without the fix. Also eight programs in PySpark 4.1.2.
+**Test.** `RetriedRddTest.comparesTheSlicesOfAListWhoseFunctionReadsPartitions` was skipped without the fix. Also eight programs in PySpark 4.1.2.

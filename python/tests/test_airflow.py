@@ -33,6 +33,22 @@ with DAG("crashing", default_args={"retries": 1, "retry_delay": 0}):
                          table="{{ var.value.warehouse }}/" + mode)
 """
 
+NESTED_DAG = """
+from airflow.sdk import DAG, get_current_context, task
+from stagewrite.airflow import StagewriteOperator
+
+@task
+def load(item):
+    context = get_current_context()
+    table = context["var"]["value"].get("warehouse") + "/items"
+    return StagewriteOperator(task_id="inner", conn_id="stagewrite", mode="append", table=table,
+                              sql=f"SELECT {item} AS id").execute(context)
+
+with DAG("nested"):
+    load(0)
+    load.override(task_id="mapped").expand(item=[1, 2])
+"""
+
 # The JSON file beside it stands for edits of the DAG.
 EDITED_DAG = """
 import json, pathlib
@@ -158,6 +174,7 @@ def airflow(cluster, tmp_path_factory):
     home_directory = tmp_path_factory.mktemp("airflow")
     shutil.copytree(PROJECT_DIRECTORY / "examples/airflow", home_directory / "dags")
     (home_directory / "dags/crashing.py").write_text(CRASHING_DAG)
+    (home_directory / "dags/nested.py").write_text(NESTED_DAG)
     (home_directory / "dags/edited.py").write_text(EDITED_DAG)
     (home_directory / "dags/edited.json").write_text(json.dumps(INITIAL_SETTINGS))
     (home_directory / "dags/rows.sql").write_text("SELECT '{{ ds }}' AS day")
@@ -178,6 +195,8 @@ def airflow(cluster, tmp_path_factory):
         "AIRFLOW__CORE__EXECUTION_API_SERVER_URL": f"{url}/execution/",
         "AIRFLOW__CORE__DAGS_ARE_PAUSED_AT_CREATION": "false",
         "AIRFLOW__CORE__LOAD_EXAMPLES": "false",
+        # By default, "dags reserialize" ignores an edit within 30 s of the last one.
+        "AIRFLOW__CORE__MIN_SERIALIZED_DAG_UPDATE_INTERVAL": "0",
         "AIRFLOW__CORE__PARALLELISM": "2",
         "AIRFLOW__CORE__SIMPLE_AUTH_MANAGER_ALL_ADMINS": "true",
         "AIRFLOW__SCHEDULER__USE_JOB_SCHEDULE": "false",
@@ -263,6 +282,13 @@ def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path)
         assert run.get_result(mode)["is_already_committed"]
         assert len(client.get_history(f"file://{tmp_path}/{mode}")) == 1
         assert cluster.read_rows(tmp_path / mode) == [["2025-01-09"]]
+
+
+def test_operator_without_dag_inside_task(airflow, cluster, tmp_path):
+    run = DagRun(airflow, "nested", "2025-01-12", tmp_path)
+
+    assert {state for state, _ in run.await_tasks().values()} == {"success"}
+    assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]
 
 
 def test_clear_after_edits_and_recreated_run(airflow, cluster, client, tmp_path):

@@ -283,6 +283,19 @@ def test_appends_other_query_than_that_of_removed_task(client, table):
     assert list_row_counts(client, table) == [1, 3]
 
 
+@pytest.mark.parametrize("map_index", [0, 1])
+def test_appends_other_sql_than_that_of_removed_mapped_task(client, table, map_index):
+    attempt = replace(INITIAL, map_index=0, has_common_sql=True)
+    publish_once(
+        client, Query(table=table, mode="append", sql="SELECT 1 AS id"), attempt
+    )
+    new_attempt = rename_task(replace(attempt, map_index=map_index))
+    publish_once(
+        client, Query(table=table, mode="append", sql="SELECT 2 AS id"), new_attempt
+    )
+    assert list_row_counts(client, table) == [1, 2]
+
+
 @expect_failure("The requests equal those of a second DAG with the same query")
 def test_run_of_renamed_dag_appends_nothing(client, table):
     query = create_query(table, "append", 1)

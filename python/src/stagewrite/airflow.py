@@ -165,7 +165,7 @@ class StagewriteOperator(BaseOperator):
 
     def _has_common_sql(self, context: Context) -> bool:
         """Return True only if the DAG shows that `sql` is the same for every index."""
-        definition = self.dag.task_dict.get(self.task_id)
+        definition = context["dag"].task_dict.get(self.task_id)
         if definition is None:
             return False
         # A task of a mapped task group has no partial_kwargs.
@@ -195,4 +195,4 @@ class StagewriteOperator(BaseOperator):
             if state == "removed":
                 # Airflow appends the map index, if any, to the task id.
                 task_ids.update((name, re.sub(r"_\d+$", "", name)))
-        return sorted(task_ids - set(self.dag.task_dict))
+        return sorted(task_ids - set(context["dag"].task_dict))

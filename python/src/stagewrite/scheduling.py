@@ -188,7 +188,7 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
         client, query.table, attempt.removed_task_keys
     ):
         if map_index == attempt.map_index and _has_published_rows(
-            client, query, attempt, other_id
+            client, query, other_id, has_common_sql=False
         ):
             return _report_commit(client, query, other_id)
     progress = _stage_job(client, query, job_id)
@@ -312,13 +312,16 @@ def _check_other_map_indexes(
     """
     if attempt.map_index is None:
         return
-    for map_index, job_id in itertools.chain(
-        _list_task_jobs(client, query.table, [attempt.task_key]),
-        _list_task_jobs(client, query.table, attempt.removed_task_keys),
+    # A removed task with other SQL may be unrelated to this one.
+    for task_keys, has_common_sql in (
+        ([attempt.task_key], attempt.has_common_sql),
+        (attempt.removed_task_keys, False),
     ):
-        if map_index != attempt.map_index and _has_published_rows(
-            client, query, attempt, job_id
-        ):
+        for map_index, job_id in _list_task_jobs(client, query.table, task_keys):
+            if map_index == attempt.map_index or not _has_published_rows(
+                client, query, job_id, has_common_sql=has_common_sql
+            ):
+                continue
             client.abort_job(query.table, own_job_id)
             raise InvalidInputError(
                 f"Job {job_id!r} of map_index={map_index} has published the query of "
@@ -328,7 +331,7 @@ def _check_other_map_indexes(
 
 
 def _has_published_rows(
-    client: Client, query: Query, attempt: TaskAttempt, job_id: str
+    client: Client, query: Query, job_id: str, *, has_common_sql: bool
 ) -> bool:
     """Return whether a job has published `query`, or an earlier form of it.
 
@@ -339,7 +342,7 @@ def _has_published_rows(
         comparison.different_options is not None
         and all(
             name.partition(" ")[0] in _ROW_INDEPENDENT_OPTIONS
-            or (name == "sql" and attempt.has_common_sql)
+            or (name == "sql" and has_common_sql)
             for name in comparison.different_options
         )
     )

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +72,8 @@ final class HiddenSelfReadTest {
         "broadcastPythonRdd",
         "pythonRddCollect",
         "checkpointOfRdd",
+        "lazyCheckpointOfRdd",
+        "rddCheckpoint",
         "collectOfCheckpoint",
         "collectOfRdd",
         "files",
@@ -120,6 +123,66 @@ final class HiddenSelfReadTest {
         .start()
         .awaitTermination();
     assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALaterAppendThatOnlyAStreamHasRead(boolean hasAction) throws Exception {
+    Dataset<Row> outdated = readIndirectly("collect");
+    appendId(1);
+    joinStream(hasAction);
+    assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=2");
+  }
+
+  /** The sink ignores its rows. With {@code hasAction} it runs its own query of the table. */
+  private void joinStream(boolean hasAction) throws Exception {
+    spark.range(1).write().parquet(inputDirectory + "/input");
+    VoidFunction2<Dataset<Row>, Long> writer =
+        (batch, batchId) -> {
+          if (hasAction) {
+            readTable(spark, table).distinct().count();
+          }
+        };
+    spark
+        .readStream()
+        .schema("id long")
+        .parquet(inputDirectory + "/input")
+        .join(readTable(spark, table), "id")
+        .writeStream()
+        .foreachBatch(writer)
+        .option("checkpointLocation", inputDirectory + "/checkpoint")
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stream", "foreach", "partitionCount", "dropped"})
+  void acceptsLocalRowsAfterAReadThatReturnedNone(String form) throws Exception {
+    switch (form) {
+      case "stream" -> joinStream(/* hasAction= */ false);
+      case "foreach" -> convertLikePySpark(readTable(spark, table)).foreach(row -> {});
+      case "partitionCount" ->
+          convertLikePySpark(readTable(spark, table).distinct()).getNumPartitions();
+      default -> {
+        convertLikePySpark(readTable(spark, table)).isEmpty();
+        Files.move(table, inputDirectory.resolve("dropped"));
+      }
+    }
+    appendId(1);
+    overwriteTable(spark.sql("VALUES (7L) AS t(id)"));
+    assertThat(readTable(spark, table).first().getLong(0)).isEqualTo(7);
+  }
+
+  /** Expected to fail: Spark does not record which RDD holds a broadcast. */
+  @Test
+  void acceptsAnRddOfFilesAfterABroadcastOfTheTable() {
+    convertLikePySpark(joinByBroadcast(readTable(spark, table))).count();
+    appendId(1);
+    Throwable refusal =
+        catchThrowable(
+            () -> overwriteTable(convertToRdd(spark.read().parquet(inputDirectory + "/ids"))));
+    expectFailure(() -> assertThat(refusal).isNull());
   }
 
   @Test
@@ -304,6 +367,17 @@ final class HiddenSelfReadTest {
           spark.createDataFrame(convertLikePySpark(current).collect(), current.schema());
       case "checkpointOfRdd" ->
           spark.createDataFrame(convertLikePySpark(current), current.schema()).checkpoint();
+      case "lazyCheckpointOfRdd" -> {
+        Dataset<Row> checkpoint = convertToRdd(current).localCheckpoint(false);
+        checkpoint.count();
+        yield checkpoint;
+      }
+      case "rddCheckpoint" -> {
+        JavaRDD<Row> rdd = convertLikePySpark(current).repartition(2);
+        rdd.checkpoint();
+        rdd.count();
+        yield spark.createDataFrame(rdd, current.schema());
+      }
       case "collectOfCheckpoint" -> collectRows(current.checkpoint());
       case "collectOfRdd" ->
           collectRows(spark.createDataFrame(convertLikePySpark(current), current.schema()));

@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -309,80 +308,6 @@ final class ReusedJobIdTest {
                 .createDataset(
                     context.parallelize(List.of(day)).map(id -> id + 1).rdd(), Encoders.INT())
                 .toDF());
-  }
-
-  @Test
-  void comparesTheSlicesOfAListWhoseFunctionReadsPartitions() {
-    assertOnlyRetryIsSkipped(day -> selectFirstRowsOfSlices(day + 2));
-  }
-
-  @Test
-  void ignoresTheDefaultSlicesOfAList() {
-    appendRows(selectFirstRowsOfSlices(spark.sparkContext().defaultParallelism()));
-    spark.sparkContext().conf().set("spark.default.parallelism", "7");
-    try {
-      appendRows(selectFirstRowsOfSlices(7));
-    } finally {
-      spark.sparkContext().conf().remove("spark.default.parallelism");
-    }
-    assertThat(readPointer(table)).startsWith("00001");
-  }
-
-  @Test
-  void ignoresTheSlicesOfAListWhoseFunctionReadsRows() {
-    for (int sliceCount = 3; sliceCount <= 4; sliceCount++) {
-      appendRows(
-          spark
-              .createDataset(parallelizeIds(sliceCount).map(id -> id + 1).rdd(), Encoders.INT())
-              .toDF());
-    }
-    assertThat(readPointer(table)).startsWith("00001");
-  }
-
-  private static Dataset<Row> selectFirstRowsOfSlices(int sliceCount) {
-    return spark
-        .createDataset(
-            parallelizeIds(sliceCount)
-                .mapPartitions(ids -> List.of(ids.hasNext() ? ids.next() : 0).iterator())
-                .rdd(),
-            Encoders.INT())
-        .toDF();
-  }
-
-  private static JavaRDD<Integer> parallelizeIds(int sliceCount) {
-    return JavaSparkContext.fromSparkContext(spark.sparkContext())
-        .parallelize(List.of(1, 2, 3, 4), sliceCount);
-  }
-
-  /** Expected to fail: the RDD's tasks have a generated seed, or the RDD is of an unknown kind. */
-  @ParameterizedTest
-  @ValueSource(strings = {"sample", "rand", "rddShuffle", "wholeTextFiles", "sqlFunction"})
-  void skipsTheRetryOfAnIncomparableQuery(String form) throws IOException {
-    Files.writeString(directory.resolve("input.txt"), "text");
-    appendRows(createIncomparableRows(form));
-    Throwable refusal = catchThrowable(() -> appendRows(createIncomparableRows(form)));
-    assertThat(readPointer(table)).startsWith("00001");
-    expectFailure(() -> assertThat(refusal).isNull());
-    assertThat(refusal).hasMessageContaining("committed by another query");
-  }
-
-  private Dataset<Row> createIncomparableRows(String form) {
-    JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-    return switch (form) {
-      case "sample" -> convertToRdd(spark.range(4).toDF().sample(0.5));
-      case "rand" -> convertToRdd(spark.range(4).selectExpr("rand() AS x"));
-      case "rddShuffle" ->
-          spark.createDataset(parallelizeIds(2).distinct().rdd(), Encoders.INT()).toDF();
-      case "wholeTextFiles" ->
-          spark
-              .createDataset(
-                  context.wholeTextFiles(directory.toString()).values().rdd(), Encoders.STRING())
-              .toDF();
-      default -> {
-        spark.sql("CREATE OR REPLACE TEMPORARY FUNCTION add_one(x BIGINT) RETURN x + 1");
-        yield spark.sql("SELECT add_one(id) AS id FROM range(2)");
-      }
-    };
   }
 
   @Test

@@ -63,7 +63,7 @@ final class BroadcastCaches {
                     stage.stageId(),
                     asJava(stage.rddIds()).stream().map(Integer.class::cast).toList()));
     Set<Integer> found = new HashSet<>();
-    for (JobData job : asJava(context.statusStore().jobsList(List.of()))) {
+    for (JobData job : SchedulerHistory.listJobs(context)) {
       if (asJava(job.jobTags()).stream().anyMatch(tag -> tag.startsWith(BROADCAST_TAG))) {
         List<Integer> rddIds =
             asJava(job.stageIds()).stream()

@@ -17,11 +17,13 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
 import org.apache.spark.status.api.v1.StageData;
@@ -155,6 +157,11 @@ final class IndirectReads {
     if (canHaveCollectedRows) {
       List<SQLExecutionUIData> collects =
           executions.stream().filter(matchAction(COLLECT_ACTION)).toList();
+      // The actions of another thread's stream, which may return no rows, must not hide a
+      // collect().
+      if (session.sparkContext().getLocalProperty(MicroBatchWrites.BATCH_ID_PROPERTY) == null) {
+        addLatestRead(collects.stream().filter(execution -> !isInStream(execution)));
+      }
       addLatestRead(collects.stream());
       sources.addAll(collects);
     }
@@ -187,11 +194,12 @@ final class IndirectReads {
                 stage ->
                     !sqlStageIds.contains(stage.stageId()) && stage.submissionTime().isDefined())
             .toList();
-    Stream<Integer> otherScanIds =
-        canHaveCollectedRows
-            ? otherStages.stream().flatMap(scans::listScanRddIds)
-            : listBroadcastScanIds(scans, otherStages, lastSqlRddId);
-    Stream.concat(scanIdsOfExecutions, otherScanIds)
+    Stream.of(
+            scanIdsOfExecutions,
+            checkpointIds.stream().flatMap(scans::listAncestorScanIds),
+            listBroadcastScanIds(scans, otherStages, lastSqlRddId),
+            listCollectedScanIds(scans, canHaveCollectedRows ? otherStages : List.of()))
+        .flatMap(scanIds -> scanIds)
         .max(Comparator.naturalOrder())
         .flatMap(scans::findVersion)
         .ifPresent(versions::add);
@@ -211,6 +219,22 @@ final class IndirectReads {
         .filter(execution -> Collections.max(listRddIds(execution)) < rdd.id())
         .map(execution -> execution.completionTime().get().toInstant().toEpochMilli())
         .max(Comparator.naturalOrder());
+  }
+
+  /** Returns the scans of those {@code stages} that can have returned rows to the driver. */
+  private static Stream<Integer> listCollectedScanIds(StageScans scans, List<StageData> stages) {
+    List<StageData> candidates =
+        stages.stream().filter(stage -> !stage.name().startsWith("foreach")).toList();
+    // Planning a DataFrame's RDD runs its exchanges, whose rows only a later action can return.
+    int lastActionId =
+        candidates.stream()
+            .filter(stage -> !stage.details().contains(EXCHANGE_FRAME))
+            .mapToInt(StageData::stageId)
+            .max()
+            .orElse(-1);
+    return candidates.stream()
+        .filter(stage -> stage.stageId() <= lastActionId)
+        .flatMap(scans::listScanRddIds);
   }
 
   /** Returns the scans that can feed a broadcast or a subquery before the RDD {@code rddId}. */
@@ -290,10 +314,23 @@ final class IndirectReads {
     }
   }
 
+  /** The plan of a micro-batch is a root execution, and passes its rows only to its own sink. */
+  private static boolean isOtherMicroBatch(SQLExecutionUIData execution) {
+    String ownRootId =
+        SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ROOT_ID_KEY());
+    return execution.rootExecutionId() == execution.executionId()
+        && !Long.toString(execution.executionId()).equals(ownRootId);
+  }
+
+  private static boolean isInStream(SQLExecutionUIData execution) {
+    return STREAM_CALL_SITE.matcher(execution.details()).lookingAt();
+  }
+
   private static Predicate<SQLExecutionUIData> matchAction(Pattern action) {
     return execution ->
         action.matcher(execution.details()).lookingAt()
-            || (STREAM_CALL_SITE.matcher(execution.details()).lookingAt()
+            || (isInStream(execution)
+                && !isOtherMicroBatch(execution)
                 && !WRITE_PLAN.matcher(execution.physicalPlanDescription()).find());
   }
 }

@@ -164,11 +164,17 @@ final class RddDigest {
       definitions.add(scan.readSchema());
       definitions.add(scan.metadataColumns());
       // How files are split depends on the size of the cluster.
-      Map<String, Object> partitionByPath = new TreeMap<>();
+      Map<String, List<Object>> partitionsByPath = new TreeMap<>();
       asJava(scan.filePartitions()).stream()
           .flatMap(partition -> Stream.of(partition.files()))
-          .forEach(file -> partitionByPath.put(file.urlEncodedPath(), file.partitionValues()));
-      return definitions.add(partitionByPath);
+          // A file has one first split each time that it is listed.
+          .filter(file -> file.start() == 0)
+          .forEach(
+              file ->
+                  partitionsByPath
+                      .computeIfAbsent(file.urlEncodedPath(), path -> new ArrayList<>())
+                      .add(file.partitionValues()));
+      return definitions.add(partitionsByPath);
     }
     if (rdd.getClass() == DataSourceRDD.class) {
       definitions.add(readField(rdd, "partitionReaderFactory"));

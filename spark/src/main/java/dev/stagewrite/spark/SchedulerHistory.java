@@ -21,6 +21,7 @@ import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.SparkListenerUnpersistRDD;
+import org.apache.spark.status.api.v1.JobData;
 import org.apache.spark.status.api.v1.StageData;
 import org.apache.spark.storage.RDDBlockId;
 
@@ -91,6 +92,11 @@ final class SchedulerHistory extends SparkListener {
   static List<StageData> listStages(SparkContext context) {
     return asJava(
         context.statusStore().stageList(List.of(), false, false, new double[0], List.of()));
+  }
+
+  /** Returns the jobs that Spark retains, also from before the first write. */
+  static List<JobData> listJobs(SparkContext context) {
+    return asJava(context.statusStore().jobsList(List.of()));
   }
 
   private static SchedulerHistory awaitQueue(SparkContext context, String queueName) {

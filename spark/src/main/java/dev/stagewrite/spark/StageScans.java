@@ -2,16 +2,20 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.status.api.v1.JobData;
 import org.apache.spark.status.api.v1.StageData;
 import org.apache.spark.ui.scope.RDDOperationCluster;
 import org.apache.spark.ui.scope.RDDOperationNode;
@@ -48,13 +52,32 @@ final class StageScans {
     }
   }
 
-  /** Returns the version that was current when a stage first computed the RDD {@code rddId}. */
+  /** Returns the earlier scans of the first job that computed the checkpoint {@code rddId}. */
+  Stream<Integer> listAncestorScanIds(int rddId) {
+    Set<Object> stageIds =
+        stages.stream()
+            .filter(stage -> stage.rddIds().contains(rddId))
+            .map(StageData::stageId)
+            .collect(Collectors.toSet());
+    return SchedulerHistory.listJobs(session.sparkContext()).stream()
+        .filter(job -> asJava(job.stageIds()).stream().anyMatch(stageIds::contains))
+        .min(Comparator.comparingInt(JobData::jobId))
+        .stream()
+        .flatMap(job -> stages.stream().filter(stage -> job.stageIds().contains(stage.stageId())))
+        .flatMap(this::listScanRddIds)
+        .filter(scanId -> scanId <= rddId);
+  }
+
+  /**
+   * Returns the version that was current when a stage first computed the RDD {@code rddId}, or
+   * empty if the stage read a dropped table of the same name.
+   */
   Optional<Long> findVersion(int rddId) {
     return stages.stream()
         .filter(stage -> stage.rddIds().contains(rddId) && stage.submissionTime().isDefined())
         .map(stage -> stage.submissionTime().get().toInstant().toEpochMilli())
         .min(Long::compare)
-        .map(table::getVersionAt);
+        .flatMap(table::findVersionAt);
   }
 
   private Stream<Integer> listScanRddIds(RDDOperationCluster cluster) {

@@ -179,6 +179,15 @@ record TableReads(TableIdentity identity, TableHead head) {
     return getLatestVersion(snapshot -> snapshot.timestampMillis() <= timeMillis);
   }
 
+  /** Returns the last expired version for an earlier time, or empty if none has expired. */
+  Optional<Long> findVersionAt(long timeMillis) {
+    long lastExpiredVersion =
+        head.metadata().snapshots().stream().mapToLong(Snapshot::sequenceNumber).min().orElse(1)
+            - 1;
+    return Optional.of(Math.max(getVersionAt(timeMillis), lastExpiredVersion))
+        .filter(version -> version > 0);
+  }
+
   private long getVersion(Object snapshotId) {
     return getLatestVersion(snapshot -> snapshotId.equals(snapshot.snapshotId()));
   }

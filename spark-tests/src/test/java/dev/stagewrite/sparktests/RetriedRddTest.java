@@ -1,0 +1,140 @@
+package dev.stagewrite.sparktests;
+
+import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.createWriter;
+import static dev.stagewrite.sparktests.TestSessions.expectFailure;
+import static dev.stagewrite.sparktests.TestSessions.readPointer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which RDDs are equal under a committed job id. */
+final class RetriedRddTest {
+  private static SparkSession spark;
+  @TempDir private Path table;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startSession(@TempDir Path directory) {
+    spark = configureSession("local[2]", directory).getOrCreate();
+  }
+
+  @AfterAll
+  static void stopSession() {
+    spark.stop();
+  }
+
+  @Test
+  void comparesHowOftenAFileIsListed() {
+    spark.range(0, 3, 1, 1).write().parquet(directory + "/input");
+    String path = spark.read().parquet(directory + "/input").inputFiles()[0];
+    // Initializes lazy fields of Spark's singletons, which are part of the digest.
+    spark.read().parquet(path).orderBy("id").javaRDD().count();
+    appendRows(convertToRdd(spark.read().parquet(path)));
+    appendRows(convertToRdd(spark.read().parquet(path)));
+    assertThatThrownBy(() -> appendRows(convertToRdd(spark.read().parquet(path, path))))
+        .hasMessageContaining("committed by another query");
+  }
+
+  @Test
+  void comparesTheSlicesOfAListWhoseFunctionReadsPartitions() {
+    appendRows(selectFirstRowsOfSlices(3));
+    appendRows(selectFirstRowsOfSlices(3));
+    assertThatThrownBy(() -> appendRows(selectFirstRowsOfSlices(4)))
+        .hasMessageContaining("committed by another query");
+  }
+
+  @Test
+  void ignoresTheDefaultSlicesOfAList() {
+    appendRows(selectFirstRowsOfSlices(spark.sparkContext().defaultParallelism()));
+    spark.sparkContext().conf().set("spark.default.parallelism", "7");
+    try {
+      appendRows(selectFirstRowsOfSlices(7));
+    } finally {
+      spark.sparkContext().conf().remove("spark.default.parallelism");
+    }
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  @Test
+  void ignoresTheSlicesOfAListWhoseFunctionReadsRows() {
+    for (int sliceCount = 3; sliceCount <= 4; sliceCount++) {
+      appendRows(
+          spark
+              .createDataset(parallelizeIds(sliceCount).map(id -> id + 1).rdd(), Encoders.INT())
+              .toDF());
+    }
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  private static Dataset<Row> selectFirstRowsOfSlices(int sliceCount) {
+    return spark
+        .createDataset(
+            parallelizeIds(sliceCount)
+                .mapPartitions(ids -> List.of(ids.hasNext() ? ids.next() : 0).iterator())
+                .rdd(),
+            Encoders.INT())
+        .toDF();
+  }
+
+  private static JavaRDD<Integer> parallelizeIds(int sliceCount) {
+    return JavaSparkContext.fromSparkContext(spark.sparkContext())
+        .parallelize(List.of(1, 2, 3, 4), sliceCount);
+  }
+
+  /** Expected to fail: the RDD's tasks have a generated seed, or the RDD is of an unknown kind. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sample", "rand", "rddShuffle", "wholeTextFiles", "sqlFunction"})
+  void skipsTheRetryOfAnIncomparableQuery(String form) throws IOException {
+    Files.writeString(directory.resolve("input.txt"), "text");
+    appendRows(createIncomparableRows(form));
+    Throwable refusal = catchThrowable(() -> appendRows(createIncomparableRows(form)));
+    assertThat(readPointer(table)).startsWith("00001");
+    expectFailure(() -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("committed by another query");
+  }
+
+  private Dataset<Row> createIncomparableRows(String form) {
+    JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+    return switch (form) {
+      case "sample" -> convertToRdd(spark.range(4).toDF().sample(0.5));
+      case "rand" -> convertToRdd(spark.range(4).selectExpr("rand() AS x"));
+      case "rddShuffle" ->
+          spark.createDataset(parallelizeIds(2).distinct().rdd(), Encoders.INT()).toDF();
+      case "wholeTextFiles" ->
+          spark
+              .createDataset(
+                  context.wholeTextFiles(directory.toString()).values().rdd(), Encoders.STRING())
+              .toDF();
+      default -> {
+        spark.sql("CREATE OR REPLACE TEMPORARY FUNCTION add_one(x BIGINT) RETURN x + 1");
+        yield spark.sql("SELECT add_one(id) AS id FROM range(2)");
+      }
+    };
+  }
+
+  private static Dataset<Row> convertToRdd(Dataset<Row> rows) {
+    return spark.createDataFrame(rows.javaRDD(), rows.schema());
+  }
+
+  private void appendRows(Dataset<Row> rows) {
+    createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
+  }
+}
