@@ -89,7 +89,9 @@ final class ColumnsExpander {
     }
     ObjectNode star = listStars(item).get(0);
     List<JsonNode> columns = bindColumns(star);
-    if (columns.stream().map(column -> column.path("second")).distinct().count() == 1) {
+    if (columns.stream().map(column -> column.path("second")).distinct().count() == 1
+        && !(isUnnamed(item)
+            && star.path("replace_list").valueStream().anyMatch(ColumnsExpander::isComputed))) {
       return List.of(item);
     }
     List<String> names = columns.stream().map(column -> column.path("first").asText()).toList();
@@ -109,10 +111,27 @@ final class ColumnsExpander {
         .toList();
   }
 
-  /** The star stays, so that DuckDB applies the replacement and names the result. */
-  private static JsonNode excludeOtherColumns(
-      JsonNode item, String columnName, List<String> columnNames) {
-    JsonNode copy = item.deepCopy();
+  private static boolean isUnnamed(JsonNode item) {
+    return item.has("class") && item.path("alias").asText().isEmpty();
+  }
+
+  private static boolean isComputed(JsonNode replacement) {
+    return !hasType(replacement.path("value"), "COLUMN_REF");
+  }
+
+  /**
+   * The star stays, so that DuckDB applies the replacement. It names a computed one by the item's
+   * text, which becomes the alias before a guard changes it.
+   */
+  private JsonNode excludeOtherColumns(JsonNode item, String columnName, List<String> columnNames) {
+    ObjectNode copy = item.deepCopy();
+    JsonNode replacement = listReplacements(listStars(item).get(0), columnName).get(0);
+    if (isUnnamed(item) && isComputed(replacement)) {
+      JsonNode expanded = item.deepCopy();
+      listStars(expanded)
+          .forEach(star -> trees.replaceExpression(star, "$1", replacement.path("value")));
+      copy.put("alias", trees.formatExpression(expanded));
+    }
     for (ObjectNode star : listStars(copy)) {
       List<JsonNode> replacements = listReplacements(star, columnName);
       star.remove("rename_list");
