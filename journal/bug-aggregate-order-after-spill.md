@@ -18,5 +18,4 @@ function has one thread.
 
 **Cost.** On 2.1 million rows in 700,000 groups, in single runs on a busy machine, `last` took 1.5 to 2.4 times as long and `string_agg` 2.8 to 3.8 times. The local query has no parallelism. Other SQL is only searched for their names.
 
-**Open.** `any_value`, `lttb`, the `variant_group` functions and `DISTINCT ON` without `ORDER BY` are not rewritten. From DuckDB's code, a spill can reorder
-their rows; that was not reproduced.
+[`any_value` and `DISTINCT ON`](bug-first-row-after-spill.md) were fixed later, as was [a regression](bug-last-loses-sign-of-zero.md).

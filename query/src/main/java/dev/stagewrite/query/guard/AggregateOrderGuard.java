@@ -22,11 +22,15 @@ import java.util.regex.Pattern;
  */
 public final class AggregateOrderGuard {
   private static final String FUNCTIONS =
-      "first|arbitrary|last|list|array_agg|string_agg|group_concat|listagg|json_group_(array|object)";
+      "first|arbitrary|any_value|last|list|array_agg|string_agg|group_concat|listagg|json_group_(array|object)";
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?i)\\b(" + FUNCTIONS + ")\"?\\s*(\\(|/\\*|--)");
+  private static final Pattern DISTINCT_ON_PATTERN =
+      Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
+
+  /** Their states are lists, which a spill on one thread keeps in order. */
   private static final Pattern OTHER_ORDER_PATTERN =
-      Pattern.compile("(?i)\\b(lttb|variant_group_\\w+|DISTINCT\\s+ON)\\b");
+      Pattern.compile("(?i)\\b(lttb|variant_group_\\w+)\\b");
 
   private static final String SEQUENCE_NAME = "stagewrite_row_number";
   private static final String ROW_NUMBER = "nextval('" + SEQUENCE_NAME + "')";
@@ -39,38 +43,68 @@ public final class AggregateOrderGuard {
 
   /** Returns {@code settings} with one thread if {@code sql} may have such an aggregate. */
   public static EngineSettings limitThreads(EngineSettings settings, String sql) {
-    return (CALL_PATTERN.matcher(sql).find() || OTHER_ORDER_PATTERN.matcher(sql).find())
+    return (mayNeedRewrite(sql) || OTHER_ORDER_PATTERN.matcher(sql).find())
         ? settings.withThreadCount(1)
         : settings;
   }
 
   /**
    * Returns an equivalent of {@code sql} that only {@code engine} can run, or {@code sql} itself if
-   * it has no such grouped call.
+   * it has no such grouped call, and no DISTINCT ON without ORDER BY.
    */
   public static String rewriteSql(Engine engine, String sql) {
-    if (!CALL_PATTERN.matcher(sql).find()) {
+    if (!mayNeedRewrite(sql)) {
       return sql;
     }
     JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
     Set<JsonNode> calls = Collections.newSetFromMap(new IdentityHashMap<>());
     listNodes(query).stream()
-        .filter(
-            node ->
-                !node.path("group_expressions").isEmpty()
-                    || node.path("aggregate_handling").asText().equals("FORCE_AGGREGATES"))
+        .filter(AggregateOrderGuard::isGrouped)
         .flatMap(select -> TreeEditor.listOwnNodes(select).stream())
         .filter(AggregateOrderGuard::followsRowOrder)
         .forEach(calls::add);
-    if (calls.isEmpty()) {
+    List<ObjectNode> distinctSelects =
+        listNodes(query).stream().filter(AggregateOrderGuard::selectsFirstRows).toList();
+    if (calls.isEmpty() && distinctSelects.isEmpty()) {
       return sql;
     }
     TreeEditor trees = new TreeEditor(engine);
     trees.keepColumnNames(query, calls);
     ChainedCalls.rewriteQuery(trees, query);
     listNodes(query).stream().filter(calls::contains).forEach(call -> rewriteCall(trees, call));
+    for (ObjectNode select : distinctSelects) {
+      select
+          .withArray("/modifiers")
+          .insert(1, trees.createQuery("SELECT 1 ORDER BY " + ROW_NUMBER).at("/modifiers/0"));
+    }
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
+  }
+
+  private static boolean mayNeedRewrite(String sql) {
+    return CALL_PATTERN.matcher(sql).find() || DISTINCT_ON_PATTERN.matcher(sql).find();
+  }
+
+  private static boolean isGrouped(JsonNode select) {
+    return !select.path("group_expressions").isEmpty()
+        || select.path("aggregate_handling").asText().equals("FORCE_AGGREGATES");
+  }
+
+  /**
+   * Returns whether the order of its input decides the rows of a SELECT DISTINCT ON. A join or an
+   * aggregate has no order, and a select list of only the keys has no choice.
+   */
+  private static boolean selectsFirstRows(JsonNode select) {
+    JsonNode keys = select.at("/modifiers/0/distinct_on_targets");
+    return !keys.isEmpty()
+        && select.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))
+        && !isGrouped(select)
+        && !hasType(select.path("from_table"), "JOIN")
+        && !select
+            .path("select_list")
+            .valueStream()
+            .allMatch(
+                item -> keys.valueStream().anyMatch(key -> TreeEditor.isSameExpression(item, key)));
   }
 
   private static boolean followsRowOrder(JsonNode node) {
@@ -100,21 +134,20 @@ public final class AggregateOrderGuard {
             .withObject("/select_list/0");
     if (call.hasNonNull("filter")) {
       TreeEditor.listOwnNodes(replacement).stream()
-          .filter(node -> TreeEditor.isCall(node, "list", "arg_min", "arg_max"))
+          .filter(
+              node -> TreeEditor.isCall(node, "list", "arg_min", "arg_min_null", "arg_max_null"))
           .forEach(node -> node.set("filter", call.get("filter").deepCopy()));
     }
     TreeEditor.replaceNode(call, replacement);
   }
 
-  /**
-   * Returns an empty text for a call that DuckDB will reject. The struct keeps NULL and the type.
-   */
+  /** Returns an empty text for a call that DuckDB will reject. */
   private static String findTemplate(String function, int argumentCount) {
     String json = "coalesce(to_json($%d)::VARCHAR, 'null')";
     return switch (function + "/" + argumentCount) {
-      case "first/1", "arbitrary/1" ->
-          "struct_extract(arg_min(struct_pack(v := $1), " + ROW_NUMBER + "), 'v')";
-      case "last/1" -> "struct_extract(arg_max(struct_pack(v := $1), " + ROW_NUMBER + "), 'v')";
+      case "first/1", "arbitrary/1" -> "arg_min_null($1, " + ROW_NUMBER + ")";
+      case "any_value/1" -> "arg_min($1, " + ROW_NUMBER + ")";
+      case "last/1" -> "arg_max_null($1, " + ROW_NUMBER + ")";
       case "list/1", "array_agg/1" -> LIST_TEMPLATE.formatted("$1");
       case "string_agg/1", "group_concat/1", "listagg/1" -> formatConcatenation("$1", "','");
       case "string_agg/2", "group_concat/2", "listagg/2" -> formatConcatenation("$1", "$2");

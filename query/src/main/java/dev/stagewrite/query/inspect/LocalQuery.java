@@ -12,6 +12,7 @@ import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -57,8 +58,10 @@ final class LocalQuery {
     Map<String, List<Column>> schemas = new HashMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     this.sql =
-        EngineGuards.rewriteSql(
-            engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas);
+        InputOrderGuard.rewriteSql(
+            engine,
+            EngineGuards.rewriteSql(
+                engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas));
     this.sources = sources;
   }
 

@@ -13,6 +13,7 @@ import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.guard.AggregateOrderGuard;
 import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.RangeJoinGuard;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
@@ -82,6 +83,7 @@ final class QueryRerun {
       String sql =
           EngineGuards.rewriteSql(
               engine, SubqueryCastGuard.rewriteSql(engine, plan.sql(), schemas), schemas);
+      sql = InputOrderGuard.rewriteSql(engine, sql);
       Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
       engine.enableOnlyOptimizers(optimizers);
       if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {

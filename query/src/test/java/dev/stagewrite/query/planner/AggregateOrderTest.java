@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aggregates that follow the order of their rows, with a spill or with several cores. */
 class AggregateOrderTest extends GuardedQueryTestBase {
@@ -24,18 +25,61 @@ class AggregateOrderTest extends GuardedQueryTestBase {
         "SELECT range % 500000 AS k, (range // 500000)::INT AS leg, 'the depot of leg ' || leg AS depot FROM range(1500000)",
         1);
     Job job =
-        fixture.openJob(
-            fixture.createRequest(
-                "SELECT k, last(leg) AS leg, first(depot) AS depot, string_agg(leg, '>') AS route FROM t GROUP BY k"));
+        runSpillingJob(
+            scratchRoot,
+            "SELECT k, last(leg) AS leg, first(depot) AS depot, string_agg(leg, '>') AS route FROM t GROUP BY k");
+
+    assertThat(queryRows(job.getTable(), "SELECT leg, depot, route, count(*) FROM t GROUP BY ALL"))
+        .containsExactly("2|the depot of leg 0|0>1>2|500000");
+  }
+
+  /** DuckDB does not export the last states if all their strings have at most 12 bytes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, any_value(leg) AS leg, any_value(depot) AS depot FROM t GROUP BY k",
+        "SELECT DISTINCT ON (k) * FROM t"
+      })
+  void selectsTheFirstRowAfterASpill(String sql, @TempDir Path scratchRoot) {
+    fixture.addInput(
+        "t",
+        "SELECT range % 400000 AS k, (range // 400000)::INT AS leg, if(leg = 0, repeat('x', 100), '') || leg AS depot FROM range(1200000)",
+        1);
+    assertThat(
+            queryRows(
+                runSpillingJob(scratchRoot, sql).getTable(),
+                "SELECT leg, right(depot, 1), count(*) FROM t GROUP BY ALL"))
+        .containsExactly("0|0|400000");
+  }
+
+  private Job runSpillingJob(Path scratchRoot, String sql) {
+    Job job = fixture.openJob(fixture.createRequest(sql));
     try (BatchRunner runner = new BatchRunner(job, scratchRoot, MEMORY_LIMIT_BYTES)) {
       for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
         JobRunner.runBatches(runner, JobRunner.resolveBatches(job, stageIndex));
       }
     }
     new Committer(job).commitJob();
+    return job;
+  }
 
-    assertThat(queryRows(job.getTable(), "SELECT leg, depot, route, count(*) FROM t GROUP BY ALL"))
-        .containsExactly("2|the depot of leg 0|0>1>2|500000");
+  @Test
+  void localQueryFollowsTheBranchesOfAUnion() {
+    fixture.addInput("t", "SELECT range AS id FROM range(3)", 1);
+    assertRows(
+        "SELECT last(id) AS id FROM (FROM t WHERE id = 0 UNION ALL FROM t WHERE id > 0)", "2");
+    assertRows(
+        "WITH c AS (FROM t) SELECT list(id)::VARCHAR AS ids FROM (FROM c WHERE id = 0 UNION ALL FROM c WHERE id = 1 UNION ALL FROM c WHERE id = 2) GROUP BY id < 9",
+        "[0, 1, 2]");
+  }
+
+  @Test
+  void keepsTheSignOfZero() {
+    fixture.addInput("t", "SELECT 1 AS k, round(-0.2::DOUBLE) AS x", 1);
+    assertRows(
+        "SELECT first(x) AS a, last(x) AS b, any_value(x) AS c FROM t GROUP BY k",
+        "-0.0|-0.0|-0.0");
+    assertRows("SELECT DISTINCT ON (k) x FROM t", "-0.0");
   }
 
   @Test
@@ -61,6 +105,11 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           SELECT string_agg(v), string_agg(id, '') FILTER (id > 0), string_agg(v, '>') FILTER (id = 2) FROM t GROUP BY k => 0,1|12|null
           SELECT json_group_array(v)::VARCHAR, json_group_object(id, s)::VARCHAR FROM t GROUP BY k => [0,1,null]|{"0":{"a":0},"1":null,"2":{"a":2}}
           SELECT k, last(COLUMNS('id|v')) FROM t GROUP BY ALL HAVING first(id) = 0 ORDER BY last(id) => 7|2|null
+          SELECT any_value(nullif(v, 0)), any_value(v) FILTER (id > 1), (any_value(s) FILTER (id > 0))::VARCHAR, typeof(v.any_value()) FROM t GROUP BY k => 1|null|{'a': 2}|TINYINT
+          SELECT first(s) FILTER (id > 0) IS NULL, last(s) FILTER (id < 2) IS NULL, last(s)::VARCHAR FROM t GROUP BY k => true|true|{'a': 2}
+          SELECT DISTINCT ON (1) k, id, s::VARCHAR FROM t WHERE id > 0 LIMIT 1 => 7|1|null
+          SELECT DISTINCT ON (k) max(id) AS m, k FROM t GROUP BY ALL => 2|7
+          SELECT id, (SELECT DISTINCT ON (k) i.id FROM t i WHERE i.id = o.id) FROM t o WHERE id = 1 => 1|1
           SELECT (list(id) FILTER (random() < 2))::VARCHAR FROM t GROUP BY k => [0, 1, 2]
           SELECT id, (SELECT last(id) FROM t i WHERE i.id = o.id GROUP BY k) FROM t o WHERE id = 1 => 1|1
           SELECT \"""last""(id)" FROM (SELECT last(id) FROM t GROUP BY ROLLUP (k) HAVING k IS NULL) => 2
