@@ -113,7 +113,11 @@ record CorrectionStages(Correction correction, Set<String> enumCandidates) {
             BASE + " t WHERE " + condition.sql(),
             List.of(scanBase(scan.columns(), scan.filters())),
             List.of())
-        : createRewriteStage("t WHERE " + condition.sql() + " IS NOT TRUE", List.of(), List.of());
+        : createRewriteStage(
+            // Like the search's WHERE, and unlike IS NOT TRUE, CASE short-circuits AND and OR.
+            "t WHERE CASE WHEN " + condition.sql() + " THEN false ELSE true END",
+            List.of(),
+            List.of());
   }
 
   /** With {@code resultFiles}, the stage reads the keys from those files instead of an exchange. */

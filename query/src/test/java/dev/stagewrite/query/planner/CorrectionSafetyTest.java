@@ -82,6 +82,21 @@ class CorrectionSafetyTest {
     assertFailure(() -> runJob(job), ErrorCode.CONFLICT, "wider type");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      code <> 'x' AND code::INT = 0; 1 3 4
+      code = 'x' OR code::INT = 0; 3 4
+      """)
+  void rewriteSkipsOperandThatTheSearchSkips(String condition, String expectedIds) {
+    appendRows("FROM (VALUES (1, 'x'), (2, '0'), (3, '5'), (4, NULL)) AS codes(id, code)");
+    runJob(QueryRequest.ofDelete("delete", location, condition));
+    assertThat(readIds()).isEqualTo(expectedIds);
+  }
+
   @Test
   void deleteConflictsWithWidenedColumn() {
     appendRows("SELECT 1 AS id, 0.1::FLOAT AS weight");
