@@ -151,6 +151,30 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
+  void refusesExactTotalOfTwoLongAmounts() {
+    for (String rows :
+        List.of(
+            "a,1234.56\nb,789.01\nc,2023.57",
+            "a,1234.56\nb,-789.01\nc,445.55",
+            "a,-120.56\nb,-120.56\nc,-241.12")) {
+      assertInvalid(() -> readRows("k,v\n" + rows), "total of column 'v'", "t.totals=data");
+    }
+  }
+
+  @Test
+  void readsThreeAmountsThatResembleATotal() {
+    for (String rows :
+        List.of(
+            "a,199.99\nb,399.98\nc,599.97",
+            "a,49.99\nb,99.99\nc,149.99",
+            "a,1\nb,12345\nc,12346",
+            "a,12500\nb,37600\nc,50100",
+            "a,1234.56\nb,789.01\nc,2023.57\nd,5.00")) {
+      assertThat(readRows("k,v\n" + rows)).hasSize((int) rows.lines().count());
+    }
+  }
+
+  @Test
   void readsRowsWhoseCellsReadLikeStatistics() {
     for (String rows :
         List.of(

@@ -43,6 +43,9 @@ final class CsvTotalDetector {
   /** Without a label or an empty cell, a sum of fewer addends or digits is a coincidence. */
   private static final int MINIMUM_EVIDENCE_COUNT = 3;
 
+  /** With this many significant digits, an exact sum of two addends is no coincidence either. */
+  private static final int MINIMUM_PAIR_SUM_PRECISION = 5;
+
   private final String columnName;
   private final CsvOptions options;
 
@@ -92,6 +95,15 @@ final class CsvTotalDetector {
     Sum addAmount(BigDecimal amount) {
       return new Sum(
           value.add(amount), unitSum.add(amount.ulp()), maximum.max(amount.abs()), addendCount + 1);
+    }
+
+    /** Excludes a counter's small step, and multiples such as 199.99, 399.98 and 599.97. */
+    boolean isDistinctivePair() {
+      BigDecimal smaller = value.abs().subtract(maximum);
+      return addendCount == 2
+          && value.stripTrailingZeros().precision() >= MINIMUM_PAIR_SUM_PRECISION
+          && smaller.stripTrailingZeros().precision() >= MINIMUM_EVIDENCE_COUNT
+          && smaller.add(smaller).compareTo(maximum) != 0;
     }
 
     /** Allows for the rounding of the addends and of {@code amount}. */
@@ -196,6 +208,7 @@ final class CsvTotalDetector {
             && sum.approximatesAmount(amount);
     return (isExactSum || isRoundedSum)
         && ((lacksKey && sum.addendCount() > 1)
+            || (isExactSum && sum.isDistinctivePair())
             || Math.min(sum.addendCount(), amount.stripTrailingZeros().precision())
                 >= MINIMUM_EVIDENCE_COUNT);
   }
