@@ -18,4 +18,5 @@ function has one thread.
 
 **Cost.** On 2.1 million rows in 700,000 groups, in single runs on a busy machine, `last` took 1.5 to 2.4 times as long and `string_agg` 2.8 to 3.8 times. The local query has no parallelism. Other SQL is only searched for their names.
 
-[`any_value` and `DISTINCT ON`](bug-first-row-after-spill.md) were fixed later, as was [a regression](bug-last-loses-sign-of-zero.md).
+[`any_value` and `DISTINCT ON`](bug-first-row-after-spill.md) and [`PIVOT`](bug-pivot-order-after-spill.md) were fixed later, as were regressions in
+[the sign of zero](bug-last-loses-sign-of-zero.md) and in [the memory of `string_agg`](bug-string-agg-memory.md). An independent tester later measured 12 s before and 55 s after for `first` of 11 columns.

@@ -18,11 +18,16 @@ import java.util.regex.Pattern;
 /**
  * Keeps the order of rows in aggregates that follow it. DuckDB merges the states of several threads
  * or of a spilled GROUP BY in any order, and those of last() like first(). So such a query runs on
- * one thread, and its grouped calls compare the numbers that a sequence gives their rows.
+ * one thread, and its grouped calls compare the numbers that a sequence gives their rows, or spill
+ * in order.
  */
 public final class AggregateOrderGuard {
-  private static final String FUNCTIONS =
-      "first|arbitrary|any_value|last|list|array_agg|string_agg|group_concat|listagg|json_group_(array|object)";
+  private static final String SELECTING_FUNCTIONS = "first|arbitrary|any_value|last";
+  private static final String NUMBERED_FUNCTIONS = SELECTING_FUNCTIONS + "|list|array_agg";
+  private static final String STRING_FUNCTIONS = "string_agg|group_concat|listagg";
+  private static final String CONCATENATING_FUNCTIONS =
+      STRING_FUNCTIONS + "|json_group_(array|object)";
+  private static final String FUNCTIONS = NUMBERED_FUNCTIONS + "|" + CONCATENATING_FUNCTIONS;
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?i)\\b(" + FUNCTIONS + ")\"?\\s*(\\(|/\\*|--)");
   private static final Pattern DISTINCT_ON_PATTERN =
@@ -38,6 +43,13 @@ public final class AggregateOrderGuard {
   /** Unlike list(x ORDER BY n), these states can spill. */
   private static final String LIST_TEMPLATE =
       "list_select(list(%s), list_grade_up(list(" + ROW_NUMBER + ")))";
+
+  /**
+   * Always true. A spill keeps the order of states unless the last ones use no arena, as strings of
+   * up to 12 bytes do not. This gives each group a longer one, and needs no memory for each row.
+   */
+  private static final String ARENA_CONDITION =
+      "coalesce(strlen(first('stagewrite_arena')), 1) > 0";
 
   private AggregateOrderGuard() {}
 
@@ -58,20 +70,32 @@ public final class AggregateOrderGuard {
     }
     JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
     Set<JsonNode> calls = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<ObjectNode> groupedSelects =
+        listNodes(query).stream().filter(AggregateOrderGuard::isGrouped).toList();
+    groupedSelects.forEach(select -> calls.addAll(listCalls(select, NUMBERED_FUNCTIONS)));
+    List<ObjectNode> concatenatingSelects =
+        groupedSelects.stream()
+            .filter(select -> !listCalls(select, CONCATENATING_FUNCTIONS).isEmpty())
+            .toList();
+    TreeEditor trees = new TreeEditor(engine);
     listNodes(query).stream()
-        .filter(AggregateOrderGuard::isGrouped)
-        .flatMap(select -> TreeEditor.listOwnNodes(select).stream())
-        .filter(AggregateOrderGuard::followsRowOrder)
-        .forEach(calls::add);
+        .filter(node -> hasType(node, "PIVOT"))
+        .forEach(pivot -> calls.addAll(preparePivotCalls(trees, pivot.path("aggregates"))));
     List<ObjectNode> distinctSelects =
         listNodes(query).stream().filter(AggregateOrderGuard::selectsFirstRows).toList();
-    if (calls.isEmpty() && distinctSelects.isEmpty()) {
+    if (calls.isEmpty() && concatenatingSelects.isEmpty() && distinctSelects.isEmpty()) {
       return sql;
     }
-    TreeEditor trees = new TreeEditor(engine);
     trees.keepColumnNames(query, calls);
     ChainedCalls.rewriteQuery(trees, query);
     listNodes(query).stream().filter(calls::contains).forEach(call -> rewriteCall(trees, call));
+    for (ObjectNode select : concatenatingSelects) {
+      select.set(
+          "having",
+          select.hasNonNull("having")
+              ? trees.createExpression("$1 AND " + ARENA_CONDITION, select.get("having"))
+              : trees.createExpression(ARENA_CONDITION));
+    }
     for (ObjectNode select : distinctSelects) {
       select
           .withArray("/modifiers")
@@ -107,17 +131,37 @@ public final class AggregateOrderGuard {
                 item -> keys.valueStream().anyMatch(key -> TreeEditor.isSameExpression(item, key)));
   }
 
+  /**
+   * Returns the calls to rewrite in the USING clause of a PIVOT, where an expression can have only
+   * one aggregate. Several expressions name their columns by their text, which becomes the alias.
+   */
+  private static List<ObjectNode> preparePivotCalls(TreeEditor trees, JsonNode expressions) {
+    for (JsonNode expression : expressions) {
+      if (expressions.size() > 1 && expression.path("alias").asText().isEmpty()) {
+        ((ObjectNode) expression).put("alias", trees.formatExpression(expression));
+      }
+    }
+    return listCalls(expressions, SELECTING_FUNCTIONS + "|" + STRING_FUNCTIONS);
+  }
+
+  private static List<ObjectNode> listCalls(JsonNode root, String functionPattern) {
+    return TreeEditor.listOwnNodes(root).stream()
+        .filter(node -> TreeEditor.getFunctionName(node).matches(functionPattern))
+        .filter(AggregateOrderGuard::followsRowOrder)
+        .toList();
+  }
+
   private static boolean followsRowOrder(JsonNode node) {
     return hasType(node, "FUNCTION")
-        && TreeEditor.getFunctionName(node).matches(FUNCTIONS)
         && node.at("/order_bys/orders").isEmpty()
         && !node.path("distinct").asBoolean()
         && !node.path("export_state").asBoolean();
   }
 
   private static void rewriteCall(TreeEditor trees, ObjectNode call) {
-    if (TreeEditor.isVolatile(call.path("filter"))) {
-      // Two lists would evaluate the filter twice.
+    if (TreeEditor.isVolatile(call.path("filter"))
+        || TreeEditor.getFunctionName(call).matches(STRING_FUNCTIONS)) {
+      // Two lists would evaluate the filter twice, and a PIVOT has no HAVING for ARENA_CONDITION.
       call.set(
           "order_bys",
           trees.createExpression("list(1 ORDER BY " + ROW_NUMBER + ")").get("order_bys"));
@@ -143,29 +187,12 @@ public final class AggregateOrderGuard {
 
   /** Returns an empty text for a call that DuckDB will reject. */
   private static String findTemplate(String function, int argumentCount) {
-    String json = "coalesce(to_json($%d)::VARCHAR, 'null')";
     return switch (function + "/" + argumentCount) {
       case "first/1", "arbitrary/1" -> "arg_min_null($1, " + ROW_NUMBER + ")";
       case "any_value/1" -> "arg_min($1, " + ROW_NUMBER + ")";
       case "last/1" -> "arg_max_null($1, " + ROW_NUMBER + ")";
       case "list/1", "array_agg/1" -> LIST_TEMPLATE.formatted("$1");
-      case "string_agg/1", "group_concat/1", "listagg/1" -> formatConcatenation("$1", "','");
-      case "string_agg/2", "group_concat/2", "listagg/2" -> formatConcatenation("$1", "$2");
-      case "json_group_array/1" ->
-          "('[' || " + formatConcatenation(json.formatted(1), "','") + " || ']')::JSON";
-      case "json_group_object/2" ->
-          "('{' || "
-              + formatConcatenation(
-                  "coalesce(to_json($1::VARCHAR)::VARCHAR, error('json_group_object key cannot be NULL')) || ':' || "
-                      + json.formatted(2),
-                  "','")
-              + " || '}')::JSON";
       default -> "";
     };
-  }
-
-  private static String formatConcatenation(String value, String separator) {
-    return "list_aggregate(%s, 'string_agg', %s)"
-        .formatted(LIST_TEMPLATE.formatted("(" + value + ")::VARCHAR"), separator);
   }
 }

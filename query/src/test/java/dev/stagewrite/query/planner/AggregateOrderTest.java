@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.JobRunner;
+import dev.stagewrite.query.guard.AggregateOrderGuard;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +54,35 @@ class AggregateOrderTest extends GuardedQueryTestBase {
                 runSpillingJob(scratchRoot, sql).getTable(),
                 "SELECT leg, right(depot, 1), count(*) FROM t GROUP BY ALL"))
         .containsExactly("0|0|400000");
+  }
+
+  @Test
+  void concatenatesALargeGroupWithinTheMemoryLimit(@TempDir Path scratchRoot) {
+    fixture.addInput(
+        "t", "SELECT 1 AS k, chr(97 + (range % 3)::INT) AS code FROM range(15000000)", 1);
+    Job job =
+        runSpillingJob(
+            scratchRoot,
+            "SELECT string_agg(code, '') = repeat('abc', 5000000) AS is_ordered FROM t GROUP BY k");
+    assertThat(queryRows(job.getTable(), "FROM t")).containsExactly("true");
+  }
+
+  @Test
+  void pivotKeepsTheOrderAfterASpill(@TempDir Path scratchRoot) {
+    try (Engine engine =
+        new Engine(EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(MEMORY_LIMIT_BYTES))) {
+      String sql =
+          """
+          SELECT "1_""last""(leg)", "1_other_leg", count(*) FROM (
+            PIVOT (SELECT range % 1500000 AS k, 1 AS kind, range // 1500000 AS leg FROM range(3000000))
+            ON kind IN (1) USING last(leg), first(leg) AS other_leg GROUP BY k) GROUP BY ALL
+          """;
+      assertThat(
+              engine.query(
+                  AggregateOrderGuard.rewriteSql(engine, sql),
+                  row -> List.of(row.getInt(1), row.getInt(2), row.getInt(3))))
+          .containsExactly(List.of(1, 0, 1500000));
+    }
   }
 
   private Job runSpillingJob(Path scratchRoot, String sql) {
@@ -110,6 +143,11 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           SELECT DISTINCT ON (1) k, id, s::VARCHAR FROM t WHERE id > 0 LIMIT 1 => 7|1|null
           SELECT DISTINCT ON (k) max(id) AS m, k FROM t GROUP BY ALL => 2|7
           SELECT id, (SELECT DISTINCT ON (k) i.id FROM t i WHERE i.id = o.id) FROM t o WHERE id = 1 => 1|1
+          SELECT string_agg(v, NULL) FROM t GROUP BY k => null
+          SELECT string_agg(v) FROM t WHERE id > 5 GROUP BY ROLLUP (k) => null
+          SELECT string_agg(v) FROM t GROUP BY id HAVING id = 1 OR id > 5 => 1
+          SELECT "7" FROM (PIVOT (SELECT k, id FROM t) ON k IN (7) USING last(id) + 1) => 3
+          SELECT "7_a", "7_b"::VARCHAR FROM (PIVOT (SELECT k, id FROM t) ON k IN (7) USING string_agg(id, '>') AS a, list(id) AS b) => 0>1>2|[0, 1, 2]
           SELECT (list(id) FILTER (random() < 2))::VARCHAR FROM t GROUP BY k => [0, 1, 2]
           SELECT id, (SELECT last(id) FROM t i WHERE i.id = o.id GROUP BY k) FROM t o WHERE id = 1 => 1|1
           SELECT \"""last""(id)" FROM (SELECT last(id) FROM t GROUP BY ROLLUP (k) HAVING k IS NULL) => 2
